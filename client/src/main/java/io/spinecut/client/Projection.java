@@ -37,6 +37,16 @@ public record Projection(JsonObject json) {
     return json.count("storedBytes");
   }
 
+  /** Whether the cluster chose it, and so may give it up. */
+  public boolean isAutomatic() {
+    return json.flag("automatic");
+  }
+
+  /** How long its newest build took, or 0 before it is built. */
+  public long buildMillis() {
+    return json.count("buildMillis");
+  }
+
   /** How many queries have read it. */
   public long uses() {
     return json.count("uses");

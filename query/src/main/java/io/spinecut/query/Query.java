@@ -229,6 +229,11 @@ public final class Query {
     return source.text();
   }
 
+  /** The same for all queries that differ only in their literals. */
+  public int formHash() {
+    return form.bytes().hashCode();
+  }
+
   /** What its {@code doc} and {@code collection} ask for. */
   public List<DocumentName> documentNames() {
     return accepted.documentNames();

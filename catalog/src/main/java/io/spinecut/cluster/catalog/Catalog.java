@@ -284,17 +284,27 @@ public interface Catalog extends AutoCloseable {
 
   /**
    * Asks for a projection by its document, ID, rows and key, or has one that failed built again. It
-   * is built by uploading a document under a {@link ProjectionName}, whose commit publishes it.
+   * is built by uploading a document under a {@link ProjectionName}, whose commit publishes it. An
+   * automatic one changes nothing if it is known, unless it was shelved and that time is over.
    */
   ProjectionEntry addProjection(ProjectionEntry wanted);
 
-  /** Refuses with {@code NO_SUCH_PROJECTION}, as the next two do. */
+  /** It isn't chosen again for a day. Refuses with {@code NO_SUCH_PROJECTION}, as the next do. */
   void dropProjection(String document, String id);
 
-  /** Notes why a version can't have a projection. */
+  /** Notes why a version can't have a projection. An automatic one is shelved for a day. */
   void failProjection(ProjectionName name, ByteString reason);
 
   void countProjectionUses(ProjectionName name, long uses);
+
+  /** Notes when a build begins, and returns the projection as it is now. */
+  ProjectionEntry beginProjection(ProjectionName name);
+
+  /** Removes an automatic one's build, and keeps it from being chosen for a time. */
+  void shelveProjection(String document, String id, Duration time, String reason);
+
+  /** Removes a build that is lost, so that it is built again. Does nothing the second time. */
+  void discardProjectionBuild(String document, String uploadId);
 
   /**
    * Binds a query ID to its text and its versions, which are those of one moment, and holds them

@@ -340,12 +340,36 @@ final class CatalogClient implements Catalog {
 
   @Override
   public ProjectionEntry addProjection(ProjectionEntry wanted) {
-    return send(once().setOnProjections(onProjections(wanted.getDocument()).setAdd(wanted)))
-        .getProjectionsList()
-        .stream()
-        .filter(it -> it.getId().equals(wanted.getId()))
+    var add = onProjections(wanted.getDocument()).setAdd(wanted);
+    return projectionIn(send(once().setOnProjections(add)), wanted.getId());
+  }
+
+  private static ProjectionEntry projectionIn(Result result, String id) {
+    return result.getProjectionsList().stream()
+        .filter(it -> it.getId().equals(id))
         .findFirst()
         .orElseThrow();
+  }
+
+  @Override
+  public ProjectionEntry beginProjection(ProjectionName name) {
+    var begin = onProjections(name.document()).setBegin(name.id());
+    return projectionIn(send(command().setOnProjections(begin)), name.id());
+  }
+
+  @Override
+  public void shelveProjection(String document, String id, Duration time, String reason) {
+    var shelve =
+        Command.OnProjections.Shelve.newBuilder()
+            .setId(id)
+            .setMillis(time.toMillis())
+            .setReason(ByteString.copyFromUtf8(reason));
+    send(command().setOnProjections(onProjections(document).setShelve(shelve)));
+  }
+
+  @Override
+  public void discardProjectionBuild(String document, String uploadId) {
+    send(command().setOnProjections(onProjections(document).setDiscard(uploadId)));
   }
 
   @Override

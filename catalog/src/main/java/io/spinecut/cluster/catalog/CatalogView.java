@@ -201,6 +201,11 @@ public final class CatalogView {
             ProjectionName.ownerOf(documents.getOrDefault(placement.getUploadId(), "")));
   }
 
+  /** Whether a placement is that of a projection's build. */
+  public boolean isProjection(Placement placement) {
+    return ProjectionName.isHidden(documents.getOrDefault(placement.getUploadId(), ""));
+  }
+
   /**
    * Refreshes, for the one caller that keeps the view current. After a gap it first goes through
    * the log, since the leader that it last knew may have been deposed meanwhile and not know it.
@@ -245,6 +250,11 @@ public final class CatalogView {
   /** Whether it has reached format 6. */
   public boolean isFormat6() {
     return format >= 6;
+  }
+
+  /** Whether it has reached format 7. */
+  public boolean hasProjections() {
+    return format >= 7;
   }
 
   /** Whether it has reached this release's format. */

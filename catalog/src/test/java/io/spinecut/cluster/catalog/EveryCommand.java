@@ -94,7 +94,15 @@ final class EveryCommand {
     for (String id : List.of("a", "b", "c")) {
       catalog.addProjection(ProjectionEntry.newBuilder().setDocument(document).setId(id).build());
     }
+    catalog.beginProjection(name);
+    catalog.discardProjectionBuild(document, ingest(catalog, name.toString()).getUploadId());
     ingest(catalog, name.toString());
+    for (String id : List.of("d", "e")) {
+      catalog.addProjection(
+          ProjectionEntry.newBuilder().setDocument(document).setId(id).setAutomatic(true).build());
+    }
+    catalog.failProjection(new ProjectionName(document, "d", name.version()), bytes("no rows"));
+    catalog.shelveProjection(document, "e", Duration.ofHours(1), "too large");
     catalog.countProjectionUses(name, 2);
     catalog.failProjection(new ProjectionName(document, "b", name.version()), bytes("no rows"));
     catalog.dropProjection(document, "c");

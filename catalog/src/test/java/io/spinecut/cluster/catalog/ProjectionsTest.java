@@ -7,6 +7,7 @@ import static io.spinecut.cluster.catalog.Samples.registerWorkers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
@@ -16,8 +17,10 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.MemoryStore;
 import io.spinecut.cluster.catalog.state.ProjectionName;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A build is published only for a version that is kept, and goes with that. */
@@ -97,6 +100,71 @@ class ProjectionsTest {
     ingest(catalog, "doc");
     assertThatThrownBy(() -> commit(catalog, late)).hasMessageContaining("no projection");
     assertThat(sourcesInView()).isEmpty();
+  }
+
+  private ProjectionEntry add(String id, boolean isAutomatic) {
+    return catalog.addProjection(
+        ProjectionEntry.newBuilder()
+            .setDocument("doc")
+            .setId(id)
+            .setAutomatic(isAutomatic)
+            .build());
+  }
+
+  @Test
+  void aDroppedOneIsNotChosenForADayButMayBeAskedFor() {
+    Version first = ingest(catalog, build(1));
+    catalog.dropProjection("doc", "p");
+    assertThat(add("p", true).getShelvedUntil()).isPositive();
+    assertThat(stateLater(first)).isEqualTo(Upload.State.DELETED);
+    assertThatThrownBy(() -> ingest(catalog, build(1))).hasMessageContaining("no projection");
+    assertThat(add("p", false).getShelvedUntil()).isZero();
+
+    catalog.dropProjection("doc", "p");
+    millis += Duration.ofHours(25).toMillis();
+    assertThat(add("p", true)).matches(it -> it.getAutomatic() && it.getShelvedUntil() == 0);
+  }
+
+  @Test
+  void anAutomaticOneThatFailsStaysShelvedThroughNewVersions() {
+    add("a", true);
+    catalog.failProjection(new ProjectionName("doc", "a", 1), ByteString.copyFromUtf8("why"));
+    ingest(catalog, "doc");
+    assertThat(add("a", true).getShelvedUntil()).isPositive();
+  }
+
+  @Test
+  void automaticOnesTakeNoRoomFromUsersAndCannotUndoWhatTheyAsk() {
+    IntStream.range(0, 12).forEach(at -> add("a" + at, true));
+    assertThatThrownBy(() -> add("more", true)).hasMessageContaining("at most 12");
+    assertThat(add("a0", false).getAutomatic()).isFalse();
+    IntStream.range(0, 14).forEach(at -> add("u" + at, false));
+    assertThatThrownBy(() -> add("more", false)).hasMessageContaining("at most 16");
+
+    catalog.shelveProjection("doc", "a0", Duration.ofDays(1), "too large");
+    assertThat(add("a0", true)).matches(it -> !it.getAutomatic() && it.getShelvedUntil() == 0);
+  }
+
+  @Test
+  void onlySoManyShelvedOnesAreRemembered() {
+    for (int at = 0; at < 50; at++) {
+      catalog.dropProjection("doc", add("a" + at, true).getId());
+    }
+    assertThat(catalog.projections("doc")).hasSize(33);
+  }
+
+  @Test
+  void aLostBuildIsDiscardedOnceAndItsSuccessorIsTimed() {
+    String lost = ingest(catalog, build(1)).getUploadId();
+    catalog.discardProjectionBuild("doc", lost);
+    assertThat(sourcesInView()).containsExactly(0L);
+
+    catalog.beginProjection(new ProjectionName("doc", "p", 1));
+    millis += 700;
+    ingest(catalog, build(1));
+    catalog.discardProjectionBuild("doc", lost);
+    assertThat(sourcesInView()).containsExactly(1L);
+    assertThat(view.projections().getFirst().getBuildMillis()).isEqualTo(700);
   }
 
   @Test

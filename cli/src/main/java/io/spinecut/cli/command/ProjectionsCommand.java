@@ -63,11 +63,12 @@ final class ProjectionsCommand extends ClientCommand {
   }
 
   private void print(List<Projection> all) throws IOException {
-    var table = new TextTable("id", "state", "rows", "key", "size", "uses", "columns");
+    var table = new TextTable("id", "state", "chosen by", "rows", "key", "size", "uses", "columns");
     for (Projection it : all) {
       table.row(
           it.id(),
           it.state(),
+          it.isAutomatic() ? "cluster" : "user",
           it.rows(),
           it.key(),
           ByteSize.format(it.storedBytes()),

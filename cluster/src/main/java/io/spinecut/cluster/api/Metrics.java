@@ -7,6 +7,11 @@ import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.projections.ProjectionBudget;
+import io.spinecut.cluster.projections.ProjectionBuilder;
+import io.spinecut.cluster.projections.ProjectionState;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
@@ -15,6 +20,7 @@ import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.tree.memory.MemoryPool;
 import io.spinecut.tree.memory.MemoryUse;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -89,6 +95,29 @@ public final class Metrics implements QueryService.Observer, AutoCloseable {
 
   public void watch(ApiServer api) {
     FunctionCounter.builder("spinecut.requests.turned.away", api, ApiServer::turnedAway)
+        .register(registry);
+  }
+
+  public void watch(CatalogView view, ProjectionBuilder builder, ProjectionChooser chooser) {
+    for (ProjectionState state : EnumSet.complementOf(EnumSet.of(ProjectionState.DROPPED))) {
+      Gauge.builder(
+              "spinecut.projections",
+              () ->
+                  view.projections().stream().filter(it -> ProjectionState.of(it) == state).count())
+          .tag("state", Json.word(state))
+          .register(registry);
+    }
+    Gauge.builder(
+            "spinecut.projection.bytes",
+            () -> view.projections().stream().mapToLong(ProjectionBudget::bytesOf).sum())
+        .register(registry);
+    FunctionCounter.builder("spinecut.projection.builds", builder, ProjectionBuilder::builds)
+        .register(registry);
+    FunctionCounter.builder("spinecut.projection.failures", builder, ProjectionBuilder::failures)
+        .register(registry);
+    FunctionCounter.builder("spinecut.projection.uses", chooser, ProjectionChooser::uses)
+        .register(registry);
+    FunctionCounter.builder("spinecut.projection.fallbacks", chooser, ProjectionChooser::fallbacks)
         .register(registry);
   }
 

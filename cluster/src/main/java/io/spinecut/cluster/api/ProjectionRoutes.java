@@ -8,7 +8,9 @@ import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
-import io.spinecut.cluster.projections.ProjectionBuilder;
+import io.spinecut.cluster.projections.ProjectionAdvisor;
+import io.spinecut.cluster.projections.ProjectionBudget;
+import io.spinecut.cluster.projections.ProjectionState;
 import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
@@ -25,8 +27,17 @@ public final class ProjectionRoutes {
   private final Catalog catalog;
   private final CatalogView view;
   private final Tickets tickets;
+  private final ProjectionAdvisor advisor;
+  private final ProjectionBudget budget;
 
-  public ProjectionRoutes(Catalog catalog, CatalogView view, Tickets tickets) {
+  public ProjectionRoutes(
+      Catalog catalog,
+      CatalogView view,
+      Tickets tickets,
+      ProjectionAdvisor advisor,
+      ProjectionBudget budget) {
+    this.advisor = advisor;
+    this.budget = budget;
     this.tickets = tickets;
     this.catalog = catalog;
     this.view = view;
@@ -41,12 +52,19 @@ public final class ProjectionRoutes {
   private void list(Context context, Caller caller) {
     Requests.allowOnly(context);
     String document = document(context, caller);
+    // A caller who waits for the builds then sees those that his queries have led to.
+    advisor.advise();
     List<ProjectionEntry> entries = catalog.projections(document);
     // A query here then finds what this reply calls ready.
     view.refresh();
+    if (budget.enforce(document)) {
+      entries = catalog.projections(document);
+    }
     ObjectNode body = Json.object().put("document", document);
     ArrayNode list = body.putArray("projections");
-    entries.forEach(it -> list.add(json(it)));
+    entries.stream()
+        .filter(it -> ProjectionState.of(it) != ProjectionState.DROPPED)
+        .forEach(it -> list.add(json(it)));
     Json.reply(context, 200, body);
   }
 
@@ -56,12 +74,7 @@ public final class ProjectionRoutes {
     var definition = new Definition(Requests.text(body, "rows"), Requests.text(body, "key"));
     Guard.audit(context, "query", definition.rowsText() + "\n" + definition.keyText());
     ProjectionEntry wanted =
-        ProjectionEntry.newBuilder()
-            .setDocument(document(context, caller))
-            .setId(definition.id())
-            .setRows(definition.rowsText())
-            .setKey(definition.keyText())
-            .build();
+        ProjectionAdvisor.entryOf(document(context, caller), definition).build();
     Json.reply(context, 200, json(tickets.carryOut(context, it -> it.addProjection(wanted))));
   }
 
@@ -84,13 +97,11 @@ public final class ProjectionRoutes {
             .put("id", entry.getId())
             .put("rows", entry.getRows())
             .put("key", entry.getKey())
-            .put("uses", entry.getUses());
-    if (entry.getSourceVersion() == entry.getLatestVersion()) {
-      json.put("state", "ready");
-    } else if (ProjectionBuilder.isDue(entry)) {
-      json.put("state", "pending");
-    } else {
-      json.put("state", "failed").put("failure", entry.getFailure().toStringUtf8());
+            .put("automatic", entry.getAutomatic())
+            .put("uses", entry.getUses())
+            .put("state", Json.word(ProjectionState.of(entry)));
+    if (ProjectionState.of(entry) == ProjectionState.FAILED) {
+      json.put("failure", entry.getFailure().toStringUtf8());
     }
     ArrayNode columns = json.putArray("columns");
     if (entry.hasBuild()) {
@@ -100,7 +111,8 @@ public final class ProjectionRoutes {
       VersionInfo info = VersionInfo.of(entry.getBuild());
       json.put("version", entry.getSourceVersion())
           .put("rowCount", info.origin().orElseThrow().getRows())
-          .put("storedBytes", info.storedBytes());
+          .put("storedBytes", info.storedBytes())
+          .put("buildMillis", entry.getBuildMillis());
     }
     return json;
   }

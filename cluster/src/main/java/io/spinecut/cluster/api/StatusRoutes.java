@@ -79,8 +79,13 @@ public final class StatusRoutes {
                 .contentType("text/plain; version=0.0.4; charset=utf-8")
                 .result(
                     isLimited(caller)
-                        ? metrics.scrapeHealth(look(_ -> true))
-                        : metrics.scrape(look(_ -> true))));
+                        ? metrics.scrapeHealth(look(this::isData))
+                        : metrics.scrape(look(this::isData))));
+  }
+
+  /** A projection that is lost is only built again. */
+  private boolean isData(Placement placement) {
+    return !view.isProjection(placement);
   }
 
   private static boolean isLimited(Caller caller) {
@@ -121,7 +126,8 @@ public final class StatusRoutes {
   }
 
   private void status(Context context, Caller caller) {
-    Predicate<Placement> isSeen = it -> !isLimited(caller) || view.isOf(it, caller::sees);
+    Predicate<Placement> isSeen =
+        it -> isData(it) && (!isLimited(caller) || view.isOf(it, caller::sees));
     ClusterStatus status = look(isSeen);
     ObjectNode body =
         Json.object()

@@ -63,7 +63,8 @@ final class ApiRehearsal implements AutoCloseable {
     var results =
         new ResultService(queries, new StoredResults(catalog, view, ApiRehearsal::noStorage));
     Routes routes = new Routes();
-    new QueryRoutes(queries, results, catalog, manifests, new ProjectionChooser(view), () -> true)
+    new QueryRoutes(
+            queries, results, catalog, manifests, new ProjectionChooser(view, _ -> {}), () -> true)
         .addTo(routes);
     var caller = Optional.of(new Caller(QueryService.REHEARSING_USER, Role.READ));
     var guard = new Guard(secret -> caller.filter(_ -> secret.equals(token)), audit);

@@ -26,7 +26,11 @@ import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.derive.Derivations;
 import io.spinecut.cluster.exchange.Exchanger;
+import io.spinecut.cluster.projections.LostBuilds;
+import io.spinecut.cluster.projections.ProjectionAdvisor;
+import io.spinecut.cluster.projections.ProjectionBudget;
 import io.spinecut.cluster.projections.ProjectionBuilder;
+import io.spinecut.cluster.projections.ProjectionSettings;
 import io.spinecut.cluster.queries.AnswerHomes;
 import io.spinecut.cluster.queries.Evaluator;
 import io.spinecut.cluster.queries.NamedDocuments;
@@ -68,7 +72,7 @@ final class Coordinator {
   /** This is also how long a revoked token may still be accepted. */
   private static final Duration REFRESH = Duration.ofMillis(200);
 
-  private static final Duration USES = Duration.ofSeconds(5);
+  private static final Duration UPKEEP = Duration.ofSeconds(5);
   private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(5);
 
   private final ResultGuard guard = new ResultGuard(Heap::admits);
@@ -80,6 +84,8 @@ final class Coordinator {
   private final Exchanger exchanger;
   private final CoordinatorStorage storage;
   private final NamedDocuments documents;
+  private final ProjectionSettings projecting = ProjectionSettings.fromSystemProperties();
+  private final ProjectionAdvisor advisor;
   private final ProjectionChooser projections;
   private volatile long refreshedNanos = System.nanoTime() - OUT_OF_TOUCH.toNanos();
 
@@ -96,7 +102,8 @@ final class Coordinator {
         parts.add(
             CoordinatorStorage.start(
                 config.id(), catalog, view, transfers, new QueryTargets(started::join)));
-    projections = new ProjectionChooser(view);
+    advisor = new ProjectionAdvisor(catalog, view, projecting);
+    projections = new ProjectionChooser(view, advisor::note);
     documents = new NamedDocuments(storage.manifests()::load);
   }
 
@@ -179,10 +186,16 @@ final class Coordinator {
     var derivations =
         parts.add(new Derivations(catalog, storage.uploads(), queries, stored, transfers::get));
     new DerivationRoutes(derivations, tickets).addTo(routes);
-    new ProjectionRoutes(catalog, view, tickets).addTo(routes);
+    var budget = new ProjectionBudget(catalog, view, projecting);
+    new ProjectionRoutes(catalog, view, tickets, advisor, budget).addTo(routes);
     var builder = new ProjectionBuilder(config.id(), catalog, view, derivations);
     parts.add(new Chore("projections", REFRESH, REFRESH, builder::tick));
-    parts.add(new Chore("projection-uses", USES, USES, () -> projections.reportUses(catalog)));
+    parts.add(new Chore("projection-advice", REFRESH, REFRESH, advisor::advise));
+    parts.add(new Chore("projection-uses", UPKEEP, UPKEEP, () -> projections.reportUses(catalog)));
+    parts.add(new Chore("projection-budget", UPKEEP, UPKEEP, budget::enforce));
+    var lost = new LostBuilds(catalog, view, inspector::latest);
+    parts.add(new Chore("lost-projections", UPKEEP, UPKEEP, lost::discard));
+    metrics.watch(view, builder, projections);
     VotersTokens lastKnown = new VotersTokens(view, voters);
     ApiServer api;
     try {

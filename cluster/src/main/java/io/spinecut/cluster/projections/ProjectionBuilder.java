@@ -3,51 +3,57 @@ package io.spinecut.cluster.projections;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.catalog.state.ProjectionName;
+import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.derive.Derivations;
 import io.spinecut.cluster.derive.Projecting;
 import io.spinecut.cluster.ingest.Delivery;
+import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds each projection for its document's latest version, one at a time, on the coordinator that
- * has the lease. If two build the same one, the catalog takes the first commit.
+ * Builds each projection for its document's latest version, on the coordinator that has the lease.
+ * If two build the same one, the catalog takes the first commit.
  */
 public final class ProjectionBuilder {
   private static final Logger LOG = LoggerFactory.getLogger(ProjectionBuilder.class);
 
-  /** No token can have this name. */
-  private static final String USER = "(projections)";
-
   private static final String LEASE = "projections";
   private static final Duration LEASE_TIME = Duration.ofSeconds(10);
-  private static final Duration LEAST_REST = Duration.ofSeconds(2);
   private static final int LONGEST_FAILURE = 2_000;
 
-  /** So a document that changes faster than its projection is built costs a fifth of the time. */
-  private static final int REST_PER_BUILD_TIME = 4;
+  /** A build that takes longer is stopped. */
+  private static final Duration LONGEST_BUILD = Duration.ofHours(3);
+
+  /** After so many faults in a row, an automatic one is shelved for the next time. */
+  private static final int MOST_FAULTS = 5;
+
+  private static final Duration SHELVED_FOR_FAULTS = Duration.ofHours(1);
+
+  /** An automatic one that no query has read for so long isn't built for another version. */
+  private static final Duration UNUSED = Duration.ofDays(7);
 
   private final String node;
   private final Catalog catalog;
   private final CatalogView view;
   private final Derivations derivations;
-
-  /** When a projection's next build may begin, by document and ID. */
-  private final Map<List<String>, Long> restingUntil = new HashMap<>();
-
-  private @Nullable Thread build;
-  private long leasedNanos = System.nanoTime() - LEASE_TIME.toNanos();
+  private final BuildQueue queue = new BuildQueue();
+  private final LongAdder builds = new LongAdder();
+  private final LongAdder failures = new LongAdder();
+  private long askedNanos = System.nanoTime() - LEASE_TIME.toNanos();
+  private boolean isLeased;
 
   public ProjectionBuilder(
       String node, Catalog catalog, CatalogView view, Derivations derivations) {
@@ -57,53 +63,77 @@ public final class ProjectionBuilder {
     this.derivations = derivations;
   }
 
-  /** Whether its latest version has neither a build nor a reason to have none. */
-  public static boolean isDue(ProjectionEntry entry) {
-    return entry.getSourceVersion() != entry.getLatestVersion()
-        && entry.getFailedVersion() != entry.getLatestVersion();
+  /** How many builds this coordinator has published. */
+  public long builds() {
+    return builds.sum();
+  }
+
+  /** How many it has begun and not published. */
+  public long failures() {
+    return failures.sum();
   }
 
   /** For one thread. It calls the catalog only while there is work. */
   public void tick() {
-    if (build != null && build.isAlive()) {
-      var _ = hasLease();
-      return;
+    Optional<ProjectionEntry> due = queue.next(view.projections(), System.nanoTime());
+    if ((due.isPresent() || queue.isBusy()) && hasLease() && due.isPresent()) {
+      queue.begin(due.get(), System.nanoTime());
+      Thread.ofVirtual().name("projection").start(() -> build(due.get()));
     }
-    long now = System.nanoTime();
-    restingUntil.values().removeIf(until -> until - now < 0);
-    view.projections().stream()
-        .filter(it -> isDue(it) && !restingUntil.containsKey(keyOf(it)))
-        .min(Comparator.comparingLong(it -> it.hasBuild() ? it.getBuild().getCommittedAt() : 0L))
-        .filter(_ -> hasLease())
-        .ifPresent(due -> build = Thread.ofVirtual().name("projection").start(() -> build(due)));
   }
 
   private boolean hasLease() {
-    if (System.nanoTime() - leasedNanos < LEASE_TIME.toNanos() / 10) {
-      return build != null && build.isAlive();
+    if (System.nanoTime() - askedNanos >= LEASE_TIME.toNanos() / 10) {
+      askedNanos = System.nanoTime();
+      isLeased = false;
+      isLeased = catalog.acquireLease(LEASE, node, LEASE_TIME);
     }
-    leasedNanos = System.nanoTime();
-    return catalog.acquireLease(LEASE, node, LEASE_TIME);
-  }
-
-  private static List<String> keyOf(ProjectionEntry entry) {
-    return List.of(entry.getDocument(), entry.getId());
+    return isLeased;
   }
 
   private void build(ProjectionEntry entry) {
     var name = new ProjectionName(entry.getDocument(), entry.getId(), entry.getLatestVersion());
-    long start = System.nanoTime();
+    String fault = "";
     try {
-      attempt(entry, name);
+      begin(name);
       view.refresh();
     } catch (SpinecutException e) {
       LOG.info("projection {} was not built: {}", name, e.code());
+      fault = e.code();
     } finally {
-      long end = System.nanoTime();
-      if (view.projections(name.document()).stream()
-          .anyMatch(it -> it.getId().equals(name.id()) && isDue(it))) {
-        long rest = Math.max(LEAST_REST.toNanos(), REST_PER_BUILD_TIME * (end - start));
-        restingUntil.put(keyOf(entry), end + rest);
+      end(entry, fault);
+    }
+  }
+
+  private void begin(ProjectionName name) {
+    ProjectionEntry entry = catalog.beginProjection(name);
+    if (entry.getAutomatic() && entry.getBegunAt() - entry.getUsedAt() > UNUSED.toMillis()) {
+      catalog.shelveProjection(
+          name.document(), name.id(), Duration.ZERO, "no query has read it for a week");
+    } else if (ProjectionState.of(entry) == ProjectionState.PENDING) {
+      attempt(entry, name);
+    }
+  }
+
+  /** A build whose version has been outdated may fail for that alone, which is no fault. */
+  private void end(ProjectionEntry entry, String fault) {
+    Optional<ProjectionEntry> pending =
+        view.projections(entry.getDocument()).stream()
+            .filter(it -> it.getId().equals(entry.getId()))
+            .filter(it -> ProjectionState.of(it) == ProjectionState.PENDING)
+            .findFirst();
+    boolean isFault =
+        pending.filter(it -> it.getLatestVersion() == entry.getLatestVersion()).isPresent();
+    int faults = queue.end(entry, pending.isPresent(), isFault, System.nanoTime());
+    if (faults >= MOST_FAULTS && entry.getAutomatic()) {
+      try {
+        catalog.shelveProjection(
+            entry.getDocument(),
+            entry.getId(),
+            SHELVED_FOR_FAULTS,
+            "%d builds in a row have failed, the last with %s".formatted(faults, fault));
+      } catch (SpinecutException e) {
+        LOG.info("projection {} was not shelved: {}", entry.getId(), e.code());
       }
     }
   }
@@ -112,7 +142,9 @@ public final class ProjectionBuilder {
   private void attempt(ProjectionEntry entry, ProjectionName name) {
     try {
       var _ = derivations.submit(request(entry, name), Duration.ZERO);
+      builds.increment();
     } catch (SpinecutException e) {
+      failures.increment();
       if (e.retryable()
           || e.kind() == SpinecutException.Kind.CONFLICT
           || e.kind() == SpinecutException.Kind.NOT_FOUND) {
@@ -126,9 +158,32 @@ public final class ProjectionBuilder {
     }
   }
 
-  private static Derivations.Request request(ProjectionEntry entry, ProjectionName name) {
+  private Set<Long> drainingDisks() {
+    return view.members().stream()
+        .filter(MemberStates::isDraining)
+        .map(Member::getDiskId)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Throws once the build should stop: it hangs, it has been dropped, or a drain would wait for it.
+   */
+  private Runnable stopCheck(ProjectionName name) {
+    long start = System.nanoTime();
+    Set<Long> draining = drainingDisks();
+    return () -> {
+      if (System.nanoTime() - start > LONGEST_BUILD.toNanos()
+          || !draining.containsAll(drainingDisks())
+          || view.projections(name.document()).stream()
+              .noneMatch(it -> it.getId().equals(name.id()) && it.getShelvedUntil() == 0)) {
+        throw Refusals.conflict("UPLOAD_CLOSED", "This build of the projection was stopped.");
+      }
+    };
+  }
+
+  private Derivations.Request request(ProjectionEntry entry, ProjectionName name) {
     return new Derivations.Request(
-        USER,
+        QueryService.PROJECTING_USER,
         name.toString(),
         "",
         OptionalLong.of(0),
@@ -138,6 +193,6 @@ public final class ProjectionBuilder {
         OptionalLong.empty(),
         new Projecting(new Definition(entry.getRows(), entry.getKey())),
         Delivery.direct(),
-        () -> {});
+        stopCheck(name));
   }
 }

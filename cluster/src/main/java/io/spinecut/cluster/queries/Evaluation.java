@@ -57,6 +57,7 @@ final class Evaluation {
   private final List<ClusterExecutor> executors = new CopyOnWriteArrayList<>();
 
   private volatile boolean passes;
+  private volatile boolean hasExchanged;
 
   /** Gets a page, given a way to run the query and to learn that it is no longer wanted. */
   interface Method {
@@ -140,6 +141,7 @@ final class Evaluation {
 
     @Override
     public void await() {
+      hasExchanged = true;
       request();
       var _ = CompletableFuture.anyOf(pinned, outcome).join();
     }
@@ -221,15 +223,26 @@ final class Evaluation {
     var projection =
         new ProjectionReader(
             projects ? opened.projections() : null,
-            chooser -> chooser.choose(query, versions.own(), opened.layout()),
+            query,
+            versions.own(),
+            opened.layout(),
             build -> open(evaluator, key.label() + "/projection", QueryVersions.of(build)),
             outcome::isDone);
-    if (outputs == null || !(opened.layout() instanceof Manifest manifest)) {
-      return new Computed(evaluate(query, opened, projection), ByteString.EMPTY);
+    KeptOutputs kept =
+        outputs != null && opened.layout() instanceof Manifest manifest
+            ? new KeptOutputs(manifest, versions.own().getUploadId(), outputs.toByteArray())
+            : null;
+    QueryOutcome answer = evaluate(kept == null ? query : query.reusing(kept), opened, projection);
+    // A run that takes an earlier one's outputs says nothing of what its form costs.
+    if (!answer.hasFailure() && (outputs == null || outputs.isEmpty())) {
+      projection.noteAnswer(
+          page,
+          answer.getTimelineList(),
+          hasExchanged,
+          () -> evaluator.open(key.label() + "/trial", versions));
     }
-    var kept = new KeptOutputs(manifest, versions.own().getUploadId(), outputs.toByteArray());
     return new Computed(
-        evaluate(query.reusing(kept), opened, projection), ByteString.copyFrom(kept.toBytes()));
+        answer, kept == null ? ByteString.EMPTY : ByteString.copyFrom(kept.toBytes()));
   }
 
   private QueryOutcome evaluate(Query asked, Evaluator.Opened opened, ProjectionReader projection) {

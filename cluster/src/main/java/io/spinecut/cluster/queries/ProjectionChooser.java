@@ -13,12 +13,18 @@ import io.spinecut.query.Query;
 import io.spinecut.query.projection.Projection;
 import io.spinecut.tree.Layout;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Finds the projection that can answer a query. It goes by the coordinator's view alone. */
+/** Finds the cheapest way to answer a query. It goes by the coordinator's view and its own runs. */
 public final class ProjectionChooser {
   /** After a fault, queries read the source for so long. */
   private static final Duration SHUNNED = Duration.ofSeconds(30);
@@ -26,15 +32,31 @@ public final class ProjectionChooser {
   /** A build, and the query as it runs there. */
   public record Choice(ProjectionName name, Version build, ProjectedQuery query) {}
 
+  /** What a query has to read, in rows and then in bytes. */
+  private static final Comparator<ProjectionEntry> SMALLEST_FIRST =
+      Comparator.comparing(
+          (ProjectionEntry it) -> VersionInfo.of(it.getBuild()),
+          Comparator.comparingLong((VersionInfo it) -> it.origin().orElseThrow().getRows())
+              .thenComparingLong(VersionInfo::storedBytes));
+
   private final CatalogView view;
-  private final Map<ProjectionName, Long> uses = new ConcurrentHashMap<>();
+  private final Consumer<UnservedQuery> unserved;
+  private final RouteCosts costs = new RouteCosts();
+  private final Semaphore trials = new Semaphore(1);
+  private final Map<ProjectionName, Long> unreportedUses = new ConcurrentHashMap<>();
+  private final LongAdder uses = new LongAdder();
+  private final LongAdder fallbacks = new LongAdder();
   private final Cache<String, Projection> described =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(1_000).build();
-  private final Cache<ProjectionName, Boolean> faulty =
+
+  /** By the builds' uploads. */
+  private final Cache<String, Boolean> faulty =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(SHUNNED).build();
 
-  public ProjectionChooser(CatalogView view) {
+  /** {@code unserved} learns of the queries that no projection matches, and must not wait. */
+  public ProjectionChooser(CatalogView view, Consumer<UnservedQuery> unserved) {
     this.view = view;
+    this.unserved = unserved;
   }
 
   /** What a build holds. */
@@ -43,34 +65,106 @@ public final class ProjectionChooser {
         VersionInfo.of(build).origin().orElseThrow().getProjection().toByteArray());
   }
 
+  /** Empty if the source is to be read. */
   public Optional<Choice> choose(Query query, Version version, Layout layout) {
-    for (ProjectionEntry entry : view.projections(version.getDocument())) {
-      var name = new ProjectionName(version.getDocument(), entry.getId(), version.getNumber());
-      if (entry.getSourceVersion() == version.getNumber() && faulty.getIfPresent(name) == null) {
-        Version build = entry.getBuild();
-        Projection projection = described.get(build.getUploadId(), _ -> describe(build));
-        if (query.on(projection, layout).orElse(null) instanceof ProjectedQuery projected) {
-          return Optional.of(new Choice(name, build, projected));
-        }
-      }
+    return match(known(version), query, version, layout).filter(it -> isBest(it, query, version));
+  }
+
+  List<ProjectionEntry> known(Version version) {
+    return view.projections(version.getDocument());
+  }
+
+  /** The smallest that can answer the query, of those that aren't shunned if there are any. */
+  Optional<Choice> match(List<ProjectionEntry> known, Query query, Version version, Layout layout) {
+    return known.stream()
+        .filter(it -> it.getSourceVersion() == version.getNumber())
+        .sorted(
+            Comparator.comparing((ProjectionEntry it) -> isShunned(it.getBuild()))
+                .thenComparing(SMALLEST_FIRST))
+        .flatMap(entry -> {
+          Version build = entry.getBuild();
+          var name = new ProjectionName(version.getDocument(), entry.getId(), version.getNumber());
+          return query
+              .on(described.get(build.getUploadId(), _ -> describe(build)), layout)
+              .map(it -> new Choice(name, build, it))
+              .stream();
+        })
+        .findFirst();
+  }
+
+  boolean isBest(Choice choice, Query query, Version version) {
+    return !isShunned(choice.build) && !costs.prefersSource(kindOf(query, version));
+  }
+
+  private boolean isShunned(Version build) {
+    return faulty.getIfPresent(build.getUploadId()) != null;
+  }
+
+  private static RouteCosts.Kind kindOf(Query query, Version version) {
+    return new RouteCosts.Kind(version.getUploadId(), query.formHash());
+  }
+
+  void noteUnserved(UnservedQuery run) {
+    unserved.accept(run);
+  }
+
+  void noteSourceRun(Query query, Version version, long taskNanos) {
+    costs.ranOnSource(kindOf(query, version), taskNanos);
+  }
+
+  /**
+   * It may start the trial in the background, if no other is running.
+   *
+   * @param trial gives the query's task time on the source, unless that is clearly dearer
+   */
+  void noteProjectedRun(
+      Query query, Version version, long taskNanos, Supplier<OptionalLong> trial) {
+    RouteCosts.Kind kind = kindOf(query, version);
+    costs.ranOnProjection(kind, taskNanos);
+    if (costs.wantsTrial(kind) && trials.tryAcquire()) {
+      costs.noteTrial(kind);
+      Thread.ofPlatform()
+          .daemon()
+          .name("projection-trial")
+          .start(() -> {
+            try {
+              trial.get().ifPresent(nanos -> costs.ranOnSource(kind, nanos));
+            } finally {
+              trials.release();
+            }
+          });
     }
-    return Optional.empty();
   }
 
   void noteUse(Choice choice) {
-    uses.merge(choice.name, 1L, Long::sum);
+    uses.increment();
+    unreportedUses.merge(choice.name, 1L, Long::sum);
   }
 
-  void noteFault(Choice choice) {
-    faulty.put(choice.name, true);
+  /** {@code isFault} unless it was the query's own error. */
+  void noteFallback(Choice choice, boolean isFault) {
+    fallbacks.increment();
+    if (isFault) {
+      faulty.put(choice.build.getUploadId(), true);
+    }
+  }
+
+  /** How many queries have begun on a projection here. */
+  public long uses() {
+    return uses.sum();
+  }
+
+  /** How many have had to go on to the source. */
+  public long fallbacks() {
+    return fallbacks.sum();
   }
 
   /** Adds the uses since the last call to the catalog's counts. A fault may lose some. */
   public void reportUses(Catalog catalog) {
-    for (ProjectionName name : List.copyOf(uses.keySet())) {
-      if (uses.remove(name) instanceof Long count
+    for (ProjectionName name : List.copyOf(unreportedUses.keySet())) {
+      if (unreportedUses.remove(name) instanceof Long count
           && view.projections(name.document()).stream()
-              .anyMatch(it -> it.getId().equals(name.id()))) {
+              .anyMatch(it -> it.getId().equals(name.id()) && it.hasBuild())) {
         catalog.countProjectionUses(name, count);
       }
     }

@@ -92,6 +92,9 @@ public final class QueryService implements AutoCloseable {
   /** The warm-up's, whose queries are not logged. No token can have this name. */
   public static final String REHEARSING_USER = "warm up";
 
+  /** That of projections' builds, whose queries give way to all others. Nor can one have this. */
+  public static final String PROJECTING_USER = "(projections)";
+
   public static final Duration DEFAULT_TIMEOUT = Duration.ofHours(1);
 
   /** Larger parameters and an answer might not fit in one command to the catalog. */

@@ -2,6 +2,7 @@ package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import java.util.List;
 
 /**
  * What a query had of the workers.
@@ -18,8 +19,11 @@ record Work(long taskNanos, double busyShare, boolean finished) {
   }
 
   static Work of(ClusterExecutor executor) {
-    long taskNanos = executor.timeline().stream().mapToLong(SuperstepStats::getTaskNanos).sum();
-    return new Work(taskNanos, executor.busyShare());
+    return new Work(taskNanos(executor.timeline()), executor.busyShare());
+  }
+
+  static long taskNanos(List<SuperstepStats> timeline) {
+    return timeline.stream().mapToLong(SuperstepStats::getTaskNanos).sum();
   }
 
   Work unfinished() {

@@ -177,6 +177,9 @@ class ClusterProjectionsTest {
     assertThat(admin.get("/v1/documents").body()).contains("hidden").doesNotContain("~");
     String names = "collection('*hidden*') ! document-uri(.)";
     assertThat(ask("", Map.of("document", "hidden", "query", names)).body()).doesNotContain("~");
+    String build = "count(doc('~hidden~%s~1')//*)".formatted(only("hidden").path("id").asText());
+    assertThat(ask("", Map.of("document", "hidden", "query", build)).refusal(404))
+        .isEqualTo("NO_SUCH_DOCUMENT");
     admin.remove("/v1/documents/hidden").expect(200);
     TestCluster.await(() -> files.stream().noneMatch(Files::exists));
     store("hidden", "jsonl", events(100));
@@ -184,10 +187,15 @@ class ClusterProjectionsTest {
   }
 
   @Test
-  void theSourceAnswersIfEveryCopyIsLost() {
+  void ifEveryCopyIsLostTheSourceAnswersAndItIsBuiltAgain() {
     store("lost", "jsonl", events(1_000));
     filesOfBuild("lost").forEach(ClusterProjectionsTest::delete);
     assertThat(readBy("lost", TOP_USERS)).isEmpty();
+    assertThat(admin.get("/metrics").body()).containsPattern("projection_fallbacks_total [1-9]");
+    TestCluster.await(() -> {
+      assertThat(admin.get("/v1/status").expect(200).at("/chunks/unavailable").asInt()).isZero();
+      return !readBy("lost", TOP_USERS).isEmpty();
+    });
   }
 
   private Set<Path> filesOfBuild(String document) {

@@ -77,7 +77,7 @@ public final class CatalogState {
     placementRules = new Placements(timeline, members, placements);
     documents = new Documents(store, timeline, tallies, placementRules, placements, uploadRecords);
     uploads = new Uploads(store, timeline, tallies, placementRules, documents, uploadRecords);
-    projections = new Projections(store, feed, documents);
+    projections = new Projections(store, timeline, feed, documents);
     ledger = new Ledger(store, timeline, tallies, documents);
     tokens = new TokenTable(store, timeline, tallies, feed);
     mandates = new Mandates(timeline, members, placements, documents, uploads, tokens);

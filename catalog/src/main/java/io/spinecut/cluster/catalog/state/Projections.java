@@ -1,10 +1,13 @@
 package io.spinecut.cluster.catalog.state;
 
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -12,20 +15,30 @@ import java.util.Optional;
  * Documents' projections, from format 7. Each build of one is the only version of a hidden
  * document, whose {@link ProjectionName} says which version it is a copy of. It is published by its
  * commit, and removed with that version.
+ *
+ * <p>One that has been dropped, or an automatic one that has been given up, stays as a shelved
+ * entry, so that the next query doesn't bring it back.
  */
 final class Projections {
-  private static final int MOST_OF_A_DOCUMENT = 16;
+  // A document has each of these limits apart, so that no kind takes another's room.
+  private static final int MOST_ASKED_FOR = 16;
+  private static final int MOST_AUTOMATIC = 12;
+  private static final int MOST_SHELVED = 32;
+
+  private static final long SHELVED_MILLIS = Duration.ofDays(1).toMillis();
 
   /** Queries that have begun on a build can end there. Later ones read the source. */
   private static final long RETIRED_MILLIS = 10_000;
 
+  private final Timeline timeline;
   private final ChangeFeed feed;
   private final Documents documents;
 
   /** By document and ID. */
   private final Table<ProjectionEntry> entries;
 
-  Projections(Store store, ChangeFeed feed, Documents documents) {
+  Projections(Store store, Timeline timeline, ChangeFeed feed, Documents documents) {
+    this.timeline = timeline;
     this.feed = feed;
     this.documents = documents;
     entries = new Table<>(store, "projection", ProjectionEntry.parser());
@@ -37,36 +50,93 @@ final class Projections {
     long latest = documents.resolve(document, Conventions.LATEST).getNumber();
     switch (command.getChangeCase()) {
       case ADD -> add(command.getAdd().toBuilder().setDocument(document).setLatestVersion(latest));
-      case DROP -> drop(existing(document, command.getDrop()));
-      case FAIL -> {
-        ProjectionEntry failed = command.getFail();
-        save(
-            existing(document, failed.getId()).toBuilder()
-                .setFailedVersion(failed.getFailedVersion())
-                .setFailure(failed.getFailure()));
-      }
+      case DROP -> drop(document, command.getDrop());
+      case FAIL -> fail(existing(document, command.getFail().getId()), command.getFail());
       case USE -> {
         ProjectionEntry used = existing(document, command.getUse().getId());
         long uses = used.getUses() + command.getUse().getUses();
-        entries.put(used.toBuilder().setUses(uses).build(), document, used.getId());
+        saveQuietly(used.toBuilder().setUses(uses).setUsedAt(timeline.wallMillis()));
+      }
+      case BEGIN ->
+          saveQuietly(
+              existing(document, command.getBegin()).toBuilder().setBegunAt(timeline.wallMillis()));
+      case DISCARD ->
+          entries.values(document).stream()
+              .filter(it -> it.getSourceVersion() != 0)
+              .filter(it -> buildOf(it).getUploadId().equals(command.getDiscard()))
+              .forEach(it -> save(retire(it)));
+      case SHELVE -> {
+        ProjectionEntry entry = existing(document, command.getShelve().getId());
+        if (entry.getAutomatic()) {
+          shelve(entry, command.getShelve().getMillis(), command.getShelve().getReason());
+        }
       }
       case CHANGE_NOT_SET -> {}
     }
     return of(document);
   }
 
-  /** To ask for one again has a failed build tried again. */
-  private void add(ProjectionEntry.Builder wanted) {
-    Optional<ProjectionEntry> known = entries.get(wanted.getDocument(), wanted.getId());
-    if (known.isEmpty() && entries.values(wanted.getDocument()).size() >= MOST_OF_A_DOCUMENT) {
-      throw Refusals.conflict(
-          "TOO_MANY_PROJECTIONS",
-          "A document has at most %d projections. Drop one.".formatted(MOST_OF_A_DOCUMENT));
-    }
-    save(known.map(ProjectionEntry::toBuilder).orElse(wanted).clearFailedVersion().clearFailure());
+  private static boolean isShelved(ProjectionEntry entry) {
+    return entry.getShelvedUntil() != 0;
   }
 
-  private void drop(ProjectionEntry entry) {
+  /** A user who asks for a known one makes it his own, and has a failed build tried again. */
+  private void add(ProjectionEntry.Builder wanted) {
+    long now = timeline.wallMillis();
+    boolean isAutomatic = wanted.getAutomatic();
+    Optional<ProjectionEntry> known = entries.get(wanted.getDocument(), wanted.getId());
+    if (isAutomatic
+        && known.filter(it -> !isShelved(it) || it.getShelvedUntil() > now).isPresent()) {
+      return;
+    }
+    long others =
+        entries.values(wanted.getDocument()).stream()
+            .filter(it -> !isShelved(it) && it.getAutomatic() == isAutomatic)
+            .filter(it -> !it.getId().equals(wanted.getId()))
+            .count();
+    int most = isAutomatic ? MOST_AUTOMATIC : MOST_ASKED_FOR;
+    if (others >= most) {
+      throw Refusals.conflict(
+          "TOO_MANY_PROJECTIONS",
+          "A document has at most %d projections. Drop one.".formatted(most));
+    }
+    save(
+        known
+            .filter(it -> !isShelved(it))
+            .map(it -> it.toBuilder().clearAutomatic().clearFailedVersion().clearFailure())
+            .orElseGet(() -> wanted.setAddedAt(now).setUsedAt(now)));
+  }
+
+  private void drop(String document, String id) {
+    ProjectionEntry entry =
+        entries
+            .get(document, id)
+            .filter(it -> !isShelved(it) || !it.getFailure().isEmpty())
+            .orElseThrow(() -> noSuchProjection(document, id));
+    shelve(entry, SHELVED_MILLIS, ByteString.EMPTY);
+  }
+
+  private void fail(ProjectionEntry entry, ProjectionEntry failed) {
+    if (entry.getAutomatic()) {
+      shelve(entry, SHELVED_MILLIS, failed.getFailure());
+    } else {
+      save(
+          entry.toBuilder()
+              .setFailedVersion(failed.getFailedVersion())
+              .setFailure(failed.getFailure()));
+    }
+  }
+
+  private void shelve(ProjectionEntry entry, long millis, ByteString reason) {
+    save(retire(entry).setShelvedUntil(timeline.wallMillis() + millis).setFailure(reason));
+    entries.values(entry.getDocument()).stream()
+        .filter(Projections::isShelved)
+        .sorted(Comparator.comparingLong(ProjectionEntry::getShelvedUntil).reversed())
+        .skip(MOST_SHELVED)
+        .forEach(this::delete);
+  }
+
+  private void delete(ProjectionEntry entry) {
     var _ = retire(entry);
     entries.delete(entry.getDocument(), entry.getId());
     feed.note(ChangeFeed.Subject.PROJECTIONS, entry.getDocument());
@@ -74,10 +144,8 @@ final class Projections {
 
   private ProjectionEntry.Builder retire(ProjectionEntry entry) {
     if (entry.getSourceVersion() != 0) {
-      String name = ProjectionName.of(entry).toString();
-      String files = documents.resolve(name, Conventions.LATEST).getUploadId();
-      documents.holdAll(List.of(files), RETIRED_MILLIS);
-      var _ = documents.removeAll(name);
+      documents.holdAll(List.of(buildOf(entry).getUploadId()), RETIRED_MILLIS);
+      var _ = documents.removeAll(ProjectionName.of(entry).toString());
     }
     return entry.toBuilder().clearSourceVersion();
   }
@@ -102,8 +170,12 @@ final class Projections {
       follow(version.getDocument());
     } else if (documents.latestNumber(version.getDocument()) != 0) {
       ProjectionEntry entry = existing(name.document(), name.id());
-      boolean isNew = entry.getSourceVersion() != name.version();
-      save((isNew ? retire(entry) : entry.toBuilder()).setSourceVersion(name.version()));
+      if (entry.getSourceVersion() != name.version()) {
+        long millis = Math.max(0, timeline.wallMillis() - entry.getBegunAt());
+        save(retire(entry).setSourceVersion(name.version()).setBuildMillis(millis));
+      } else {
+        save(entry.toBuilder());
+      }
     }
   }
 
@@ -112,8 +184,8 @@ final class Projections {
     for (ProjectionEntry entry : entries.values(document)) {
       long latest = documents.latestNumber(document);
       if (latest == 0) {
-        drop(entry);
-      } else {
+        delete(entry);
+      } else if (!isShelved(entry)) {
         boolean isKept = documents.isListed(document, entry.getSourceVersion());
         save((isKept ? entry.toBuilder() : retire(entry)).setLatestVersion(latest));
       }
@@ -130,20 +202,34 @@ final class Projections {
   }
 
   private ProjectionEntry withBuild(ProjectionEntry entry) {
-    return entry.getSourceVersion() == 0
-        ? entry
-        : entry.toBuilder()
-            .setBuild(documents.resolve(ProjectionName.of(entry).toString(), Conventions.LATEST))
-            .build();
+    if (entry.getSourceVersion() == 0) {
+      return entry;
+    }
+    ProjectionEntry.Builder filled = entry.toBuilder().setBuild(buildOf(entry));
+    if (documents.isListed(entry.getDocument(), entry.getSourceVersion())) {
+      filled.setSource(documents.resolve(entry.getDocument(), entry.getSourceVersion()));
+    }
+    return filled.build();
+  }
+
+  private Version buildOf(ProjectionEntry entry) {
+    return documents.resolve(ProjectionName.of(entry).toString(), Conventions.LATEST);
   }
 
   private void save(ProjectionEntry.Builder entry) {
-    entries.put(entry.build(), entry.getDocument(), entry.getId());
+    saveQuietly(entry);
     feed.note(ChangeFeed.Subject.PROJECTIONS, entry.getDocument());
   }
 
+  private void saveQuietly(ProjectionEntry.Builder entry) {
+    entries.put(entry.build(), entry.getDocument(), entry.getId());
+  }
+
   private ProjectionEntry existing(String document, String id) {
-    return entries.get(document, id).orElseThrow(() -> noSuchProjection(document, id));
+    return entries
+        .get(document, id)
+        .filter(it -> !isShelved(it))
+        .orElseThrow(() -> noSuchProjection(document, id));
   }
 
   private static SpinecutException noSuchProjection(String document, String id) {

@@ -1,0 +1,108 @@
+package io.spinecut.cluster.projections;
+
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Which projection is built next. Automatic ones are built one at a time, and so are those that
+ * users have asked for, which never wait for the others. Times are in nanoseconds.
+ */
+final class BuildQueue {
+  /** A build that has run for so long may hang, so the next no longer waits for it. */
+  static final Duration OVERDUE = Duration.ofMinutes(5);
+
+  private static final int MOST_OF_A_KIND = 2;
+  private static final Duration LEAST_REST = Duration.ofSeconds(2);
+  private static final int MOST_DOUBLINGS = 8;
+
+  /** So a document that changes faster than its projection is built costs a fifth of the time. */
+  private static final int REST_PER_BUILD_TIME = 4;
+
+  private record Key(String document, String id) {
+    Key(ProjectionEntry entry) {
+      this(entry.getDocument(), entry.getId());
+    }
+  }
+
+  private record Running(boolean isAutomatic, long since) {}
+
+  /**
+   * The wait after a build.
+   *
+   * @param version the latest when it began
+   * @param faults how many builds in a row have met one
+   */
+  private record Rest(long since, long nanos, long version, int faults) {}
+
+  private final Map<Key, Running> running = new HashMap<>();
+  private final Map<Key, Rest> rests = new HashMap<>();
+
+  synchronized boolean isBusy() {
+    return !running.isEmpty();
+  }
+
+  synchronized Optional<ProjectionEntry> next(List<ProjectionEntry> all, long now) {
+    Set<Key> wanted =
+        all.stream()
+            .filter(it -> it.getShelvedUntil() == 0)
+            .map(Key::new)
+            .collect(Collectors.toSet());
+    rests.keySet().retainAll(wanted);
+    return all.stream()
+        .filter(it -> ProjectionState.of(it) == ProjectionState.PENDING)
+        .filter(it -> !running.containsKey(new Key(it)) && isRested(it, now))
+        .filter(it -> hasRoom(it.getAutomatic(), now))
+        .min(
+            Comparator.comparing(ProjectionEntry::getAutomatic)
+                .thenComparingLong(ProjectionEntry::getBegunAt)
+                .thenComparingLong(it -> -it.getQueryNanos()));
+  }
+
+  /** An automatic one rests again at each new version, as its build would be outdated unread. */
+  private boolean isRested(ProjectionEntry entry, long now) {
+    Rest rest = rests.get(new Key(entry));
+    if (rest == null || now - rest.since >= rest.nanos) {
+      return true;
+    }
+    if (entry.getAutomatic() && entry.getLatestVersion() != rest.version) {
+      rests.put(new Key(entry), new Rest(now, rest.nanos, entry.getLatestVersion(), rest.faults));
+    }
+    return false;
+  }
+
+  private boolean hasRoom(boolean isAutomatic, long now) {
+    List<Running> alike =
+        running.values().stream().filter(it -> it.isAutomatic == isAutomatic).toList();
+    return alike.size() < MOST_OF_A_KIND
+        && alike.stream().allMatch(it -> now - it.since >= OVERDUE.toNanos());
+  }
+
+  synchronized void begin(ProjectionEntry entry, long now) {
+    running.put(new Key(entry), new Running(entry.getAutomatic(), now));
+  }
+
+  /**
+   * Returns how many of its builds in a row have met a fault.
+   *
+   * @param isWasted whether it is still pending
+   */
+  synchronized int end(ProjectionEntry entry, boolean isWasted, boolean isFault, long now) {
+    var key = new Key(entry);
+    long took = running.remove(key) instanceof Running it ? now - it.since : 0;
+    int earlier = rests.remove(key) instanceof Rest last ? last.faults : 0;
+    int faults = isFault ? earlier + 1 : 0;
+    if (isWasted) {
+      long least = LEAST_REST.toNanos() << Math.min(earlier, MOST_DOUBLINGS);
+      long nanos = Math.max(least, REST_PER_BUILD_TIME * took);
+      rests.put(key, new Rest(now, nanos, entry.getLatestVersion(), faults));
+    }
+    return faults;
+  }
+}

@@ -1,0 +1,136 @@
+package io.spinecut.cluster.projections;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.queries.UnservedQuery;
+import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.query.projection.Definition;
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds a projection after a query that had to move many rows between workers. */
+public final class ProjectionAdvisor {
+  private static final Logger LOG = LoggerFactory.getLogger(ProjectionAdvisor.class);
+
+  /** A projection's own scan takes about this much, so a cheaper query has nothing to gain. */
+  private static final double LEAST_NANOS_A_BYTE = 0.03;
+
+  /** Without an exchange, many keys show as large outputs, and a join as several passes. */
+  private static final long MANY_SUMMARY_BYTES = 1 << 20;
+
+  private static final int MANY_PASSES = 3;
+  private static final int MOST_WAITING = 256;
+  private static final Duration CONSIDERED = Duration.ofMinutes(1);
+
+  private record Case(String upload, String text, List<ProjectionEntry> known) {}
+
+  private final Catalog catalog;
+  private final CatalogView view;
+  private final ProjectionSettings settings;
+  private final Queue<UnservedQuery> waiting = new ArrayBlockingQueue<>(MOST_WAITING);
+
+  /** The hashes of cases. One that is repeated would lead to the same choice. */
+  private final Cache<Integer, Boolean> considered =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(10_000)
+          .expireAfterWrite(CONSIDERED)
+          .build();
+
+  public ProjectionAdvisor(Catalog catalog, CatalogView view, ProjectionSettings settings) {
+    this.catalog = catalog;
+    this.view = view;
+    this.settings = settings;
+  }
+
+  /** It never waits. A run that finds no room is forgotten. */
+  public void note(UnservedQuery run) {
+    if (settings.budgetPercent() > 0 && view.hasProjections() && isDear(run)) {
+      var _ = waiting.offer(run);
+    }
+  }
+
+  private boolean isDear(UnservedQuery run) {
+    long leastNanos = settings.leastTaskTime().toNanos();
+    if (run.taskNanos() < leastNanos) {
+      return false;
+    }
+    long bytes = VersionInfo.of(run.version()).sourceBytes();
+    return bytes >= settings.leastBytes()
+        && (leastNanos == 0
+            || (movedRows(run) && (double) run.taskNanos() >= LEAST_NANOS_A_BYTE * (double) bytes));
+  }
+
+  private static boolean movedRows(UnservedQuery run) {
+    return run.exchanged()
+        || run.timeline().size() >= MANY_PASSES
+        || run.timeline().stream().mapToLong(SuperstepStats::getSummaryBytes).sum()
+            >= MANY_SUMMARY_BYTES;
+  }
+
+  /** Acts on the runs that have been noted. */
+  public synchronized void advise() {
+    for (UnservedQuery run = waiting.poll(); run != null; run = waiting.poll()) {
+      int hash = new Case(run.version().getUploadId(), run.query().text(), run.known()).hashCode();
+      if (considered.asMap().putIfAbsent(hash, true) == null) {
+        try {
+          wantedBy(run).ifPresent(catalog::addProjection);
+        } catch (SpinecutException e) {
+          LOG.info("no projection was added to {}: {}", run.version().getDocument(), e.code());
+        }
+      }
+    }
+  }
+
+  /** The first alternative that hasn't been tried, unless an earlier one is yet to show its use. */
+  private static Optional<ProjectionEntry> wantedBy(UnservedQuery run) {
+    for (Definition definition : run.query().wantedProjections()) {
+      ProjectionEntry known =
+          run.known().stream()
+              .filter(it -> it.getId().equals(definition.id()) && !mayReturn(it))
+              .findFirst()
+              .orElse(null);
+      if (known == null && KeyLiterals.areHarmless(definition, run.query())) {
+        return Optional.of(
+            entryOf(run.version().getDocument(), definition)
+                .setAutomatic(true)
+                .setQueryNanos(run.taskNanos())
+                .build());
+      }
+      if (known != null && !isNoUse(known, run.version())) {
+        break;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** What the catalog is asked to add. */
+  public static ProjectionEntry.Builder entryOf(String document, Definition definition) {
+    return ProjectionEntry.newBuilder()
+        .setDocument(document)
+        .setId(definition.id())
+        .setRows(definition.rowsText())
+        .setKey(definition.keyText());
+  }
+
+  private static boolean mayReturn(ProjectionEntry entry) {
+    return entry.getShelvedUntil() != 0 && entry.getShelvedUntil() < System.currentTimeMillis();
+  }
+
+  /** A user who has dropped one doesn't want its like either. */
+  private static boolean isNoUse(ProjectionEntry entry, Version read) {
+    return ProjectionState.of(entry) == ProjectionState.FAILED
+        || entry.getSourceVersion() == read.getNumber();
+  }
+}

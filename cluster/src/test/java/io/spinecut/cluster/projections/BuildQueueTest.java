@@ -1,0 +1,62 @@
+package io.spinecut.cluster.projections;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BuildQueueTest {
+  private static final long SECOND = 1_000_000_000;
+
+  private final BuildQueue queue = new BuildQueue();
+  private final ProjectionEntry first = entry("first", true, 1);
+  private final ProjectionEntry second = entry("second", true, 1);
+
+  private static ProjectionEntry entry(String id, boolean isAutomatic, long version) {
+    return ProjectionEntry.newBuilder()
+        .setDocument("doc")
+        .setId(id)
+        .setAutomatic(isAutomatic)
+        .setLatestVersion(version)
+        .build();
+  }
+
+  @Test
+  void oneThatAUserAsksForWaitsForNoAutomaticOne() {
+    ProjectionEntry asked = entry("asked", false, 1);
+    assertThat(queue.next(List.of(first, asked), 0)).contains(asked);
+    queue.begin(first, 0);
+    assertThat(queue.next(List.of(first, second, asked), 0)).contains(asked);
+  }
+
+  @Test
+  void aBuildThatHangsIsPassed() {
+    queue.begin(first, 0);
+    assertThat(queue.next(List.of(first, second), SECOND)).isEmpty();
+    assertThat(queue.next(List.of(first, second), BuildQueue.OVERDUE.toNanos())).contains(second);
+  }
+
+  @Test
+  void oneThatKeepsFailingRestsEverLongerAndHoldsUpNoOther() {
+    long now = 0;
+    for (int fault = 1; fault <= 5; fault++) {
+      queue.begin(first, now);
+      assertThat(queue.end(first, true, true, now)).isEqualTo(fault);
+      assertThat(queue.next(List.of(first, second), now)).contains(second);
+      now += SECOND << fault;
+      assertThat(queue.next(List.of(first), now - 1)).isEmpty();
+      assertThat(queue.next(List.of(first), now)).contains(first);
+    }
+  }
+
+  @Test
+  void anAutomaticOneThatWasOutdatedWaitsUntilItsDocumentStandsStill() {
+    queue.begin(first, 0);
+    assertThat(queue.end(first, true, false, SECOND)).isZero();
+    for (int at = 2; at < 100; at++) {
+      assertThat(queue.next(List.of(entry("first", true, at)), at * SECOND)).isEmpty();
+    }
+    assertThat(queue.next(List.of(entry("first", true, 99)), 103 * SECOND)).isPresent();
+  }
+}
