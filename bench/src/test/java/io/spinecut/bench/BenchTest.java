@@ -104,6 +104,9 @@ class BenchTest {
       assertThat(bench(dir, "keys --posts 70000 --runs 1").getLast())
           .isEqualTo("every answer was right");
 
+      assertThat(bench(dir, "busy-hour --alone 1 --warmups 0 --phases first-hour,settled"))
+          .containsSubsequence("first-hour", "settled");
+
       List<String> busy = bench(dir, "busy-hour --seconds 4 --fault kill-worker --fault-seconds 2");
       assertThat(busy).anyMatch(line -> line.startsWith("kill-worker (w"));
       assertThat(busy.getLast()).matches("busy-hour p99: [0-9.]+ ms");

@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A question on a stored document, and what each asking of it has taken. */
 public final class Trial {
-  private static final String COLUMNS = "%-48s %9s %9s %10s %12s";
+  private static final String COLUMNS = "%-48s %9s %9s %10s %12s %10s";
   public static final String HEADING =
-      String.format(COLUMNS, "question", "first ms", "median ms", "supersteps", "task ms a GB");
+      String.format(
+          COLUMNS, "question", "first ms", "median ms", "supersteps", "task ms a GB", "projected");
 
-  private record Timing(double waitMillis, long supersteps, double taskMillis) {}
+  private record Timing(
+      double waitMillis, long supersteps, double taskMillis, boolean isProjected) {}
 
   private final String name;
   private final String document;
@@ -70,7 +72,9 @@ public final class Trial {
         stats.objects("timeline").stream()
             .mapToDouble(step -> Double.parseDouble(String.valueOf(step.get("taskMillis"))))
             .sum();
-    timings.add(new Timing(waitMillis, stats.number("supersteps"), taskMillis));
+    timings.add(
+        new Timing(
+            waitMillis, stats.number("supersteps"), taskMillis, !result.projections().isEmpty()));
   }
 
   /** As {@link Answers#row} writes them. */
@@ -90,6 +94,19 @@ public final class Trial {
 
   public String query() {
     return question.query();
+  }
+
+  public String document() {
+    return document;
+  }
+
+  public void forgetTimings() {
+    timings.clear();
+  }
+
+  /** Whether its last asking read a projection. */
+  public boolean isProjected() {
+    return isAnswered() && timings.getLast().isProjected();
   }
 
   public boolean isJoin() {
@@ -114,7 +131,8 @@ public final class Trial {
         Math.round(timings.getFirst().waitMillis()),
         Math.round(median(Timing::waitMillis)),
         timings.getLast().supersteps(),
-        String.format(Locale.ROOT, "%.1f", taskMillisPerGigabyte()));
+        String.format(Locale.ROOT, "%.1f", taskMillisPerGigabyte()),
+        timings.stream().filter(Timing::isProjected).count() + " of " + timings.size());
   }
 
   /** Of all askings but the first. */

@@ -14,6 +14,7 @@ import io.spinecut.client.Upload;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
@@ -55,6 +56,14 @@ public final class AnalystsCommand extends BaseCommand {
       description = "Each is DOCUMENT or DOCUMENT/QUESTION. Default: all.")
   private List<String> only = new ArrayList<>();
 
+  @Option(
+      names = "--phases",
+      paramLabel = "PHASE",
+      split = ",",
+      converter = Phase.Converter.class,
+      description = Phase.DESCRIPTION)
+  private List<Phase> phases = List.of(Phase.FIRST_HOUR);
+
   @Option(names = "--queries", description = "Print each query below its figures.")
   private boolean showQueries;
 
@@ -91,13 +100,25 @@ public final class AnalystsCommand extends BaseCommand {
         .anyMatch(node -> node.flag("warming"))) {
       Thread.sleep(200);
     }
-    // The questions take turns, as analysts' do, so that none runs on code compiled for it alone.
-    for (int round = 0; round <= runs; round++) {
-      for (Trial trial : trials) {
-        trial.ask(client);
+    for (Phase phase : EnumSet.copyOf(phases)) {
+      if (phase == Phase.SETTLED) {
+        List<String> documents = trials.stream().map(Trial::document).distinct().toList();
+        Settling.run(client, documents, () -> askEach(client, trials), terminal);
+        trials.forEach(Trial::forgetTimings);
       }
+      for (int round = 0; round <= runs; round++) {
+        askEach(client, trials);
+      }
+      terminal.println("\n" + phase);
+      report(trials);
     }
-    report(trials);
+  }
+
+  /** The questions take turns, as analysts' do, so that none runs on code compiled for it alone. */
+  private static void askEach(SpinecutClient client, List<Trial> trials) throws IOException {
+    for (Trial trial : trials) {
+      trial.ask(client);
+    }
   }
 
   private List<Trial> store(SpinecutClient client, Document<?> document) {
@@ -144,9 +165,10 @@ public final class AnalystsCommand extends BaseCommand {
             .toArray();
     return String.format(
         Locale.ROOT,
-        "%d right, %d refused; task ms a GB: mean %.1f, geometric mean %.1f",
+        "%d right, %d refused, %d read a projection; task ms a GB: mean %.1f, geometric mean %.1f",
         costs.length,
         trials.size() - costs.length,
+        trials.stream().filter(Trial::isProjected).count(),
         Arrays.stream(costs).average().orElse(Double.NaN),
         Math.exp(Arrays.stream(costs).map(Math::log).average().orElse(Double.NaN)));
   }

@@ -21,6 +21,7 @@ import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -73,13 +74,28 @@ public final class BusyHour {
       return;
     }
     Schedule schedule = new Schedule(specimens, options, testbed.seed(), testbed.newSupply());
+    for (Phase phase : EnumSet.copyOf(options.phases)) {
+      measure(phase, specimens, schedule, largest);
+    }
+  }
+
+  private void measure(Phase phase, List<Specimen> specimens, Schedule schedule, long largest)
+      throws IOException, InterruptedException {
+    List<String> names = specimens.stream().map(Specimen::name).toList();
+    if (phase == Phase.SETTLED) {
+      Settling.run(testbed.client(), names, () -> askInTurn(schedule.oneOfEach(), true), terminal);
+    }
+    // The first hour's warm-up must not have projections chosen.
+    boolean projects =
+        phase == Phase.SETTLED || !Settling.isPossible(testbed.client(), names.getFirst());
     Reingest reingest =
         options.noReingest ? null : new Reingest(testbed.client(), specimens.getFirst());
     terminal.err().println("Warming up...");
     List<Outcome> idle = List.of();
     for (int round = 0; round < options.warmups; round++) {
-      idle = askInTurn(schedule.oneOfEach());
+      idle = askInTurn(schedule.oneOfEach(), projects);
     }
+    terminal.println("\n" + phase);
     if (options.alone > 0) {
       new BusyHourReport(options, idle, playAlone(schedule), List.of()).print(terminal);
       return;
@@ -95,7 +111,7 @@ public final class BusyHour {
     terminal.println(
         String.format(
             Locale.ROOT,
-            "\n%s queries/s for %d s; the largest document has %.3f GB a core; %s",
+            "%s queries/s for %d s; the largest document has %.3f GB a core; %s",
             options.rate,
             options.seconds,
             largest / 1e9 / testbed.cores(),
@@ -130,13 +146,17 @@ public final class BusyHour {
     return documents;
   }
 
-  private List<Outcome> askInTurn(List<Arrival> arrivals) {
-    return arrivals.stream().map(this::askAlone).toList();
+  private List<Outcome> askInTurn(List<Arrival> arrivals, boolean projects) {
+    return arrivals.stream().map(it -> askAlone(it, projects)).toList();
   }
 
-  private Outcome askAlone(Arrival arrival) {
+  private Outcome askAlone(Arrival arrival, boolean projects) {
     try {
-      double millis = arrival.specimen().ask(testbed.client(), arrival.query()).millis();
+      double millis =
+          arrival
+              .specimen()
+              .ask(testbed.client(), arrival.query(), it -> it.withProjections(projects))
+              .millis();
       return new Outcome(arrival, millis, 0, 0, Work.NONE, "");
     } catch (ApiException e) {
       return Outcome.refused(arrival, e.code());

@@ -87,6 +87,14 @@ final class BusyHourOptions {
   @Option(names = "--warmups", paramLabel = "N", description = "Of each form. Default: 2.")
   int warmups = 2;
 
+  @Option(
+      names = "--phases",
+      paramLabel = "PHASE",
+      split = ",",
+      converter = Phase.Converter.class,
+      description = Phase.DESCRIPTION)
+  List<Phase> phases = List.of(Phase.FIRST_HOUR);
+
   @Option(names = "--trace", paramLabel = "FILE", description = Trace.DESCRIPTION)
   @Nullable Path trace;
 

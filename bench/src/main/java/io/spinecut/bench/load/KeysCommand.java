@@ -128,11 +128,14 @@ public final class KeysCommand extends BaseCommand {
 
   private Reply ask(Testbed testbed, Forum forum, Question question, String expected, String note) {
     String text = question.text + " (: " + ++asked + " :)";
+    // This measures the exchange. An earlier release has no projections, nor a way to forbid them.
+    QueryRequest request =
+        QueryRequest.of(forum.name(), text)
+            .withLimit(1_000)
+            .withReuse(false)
+            .withProjections(!Settling.isPossible(testbed.client(), forum.name()));
     long start = System.nanoTime();
-    QueryResult result =
-        testbed
-            .client()
-            .query(QueryRequest.of(forum.name(), text).withLimit(1_000).withReuse(false));
+    QueryResult result = testbed.client().query(request);
     long waited = (System.nanoTime() - start) / 1_000_000;
     String answer = Specimen.text(result.answer());
     if (!answer.equals(expected)) {

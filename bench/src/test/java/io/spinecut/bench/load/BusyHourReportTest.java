@@ -30,7 +30,7 @@ class BusyHourReportTest {
         millis,
         0,
         0,
-        new Work(millis / 2, 2, 4),
+        new Work(millis / 2, 2, 4, 0),
         Double.isInfinite(millis) ? "OVERLOADED" : "");
   }
 

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -123,8 +124,14 @@ public final class Specimen {
   }
 
   public Reply ask(SpinecutClient client, CheckedQuery query, boolean reuse) {
+    return ask(client, query, it -> it.withReuse(reuse));
+  }
+
+  /** The same, with a change to the request. */
+  public Reply ask(SpinecutClient client, CheckedQuery query, UnaryOperator<QueryRequest> change) {
     QueryRequest request =
-        QueryRequest.of(name, query.text()).withLimit(CheckedQuery.ROWS).withReuse(reuse);
+        change.apply(
+            QueryRequest.of(name, query.text()).withLimit(CheckedQuery.ROWS).withReuse(false));
     long start = System.nanoTime();
     QueryResult result = client.query(request);
     double millis = (System.nanoTime() - start) / 1e6;

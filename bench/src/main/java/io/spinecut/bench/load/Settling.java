@@ -1,0 +1,75 @@
+package io.spinecut.bench.load;
+
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.output.Terminal;
+import io.spinecut.cli.output.TextTable;
+import io.spinecut.client.ApiException;
+import io.spinecut.client.Projection;
+import io.spinecut.client.SpinecutClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+
+/** Lets the cluster choose and build projections for a workload, and reports them. */
+final class Settling {
+  /** A query whose projection fails, or lacks a column, leads to its next alternative. */
+  private static final int MOST_ROUNDS = 4;
+
+  /** Asks each form once. */
+  interface Round {
+    void ask() throws IOException;
+  }
+
+  private Settling() {}
+
+  /** Whether the cluster has projections. An earlier release's hasn't. */
+  static boolean isPossible(SpinecutClient client, String document) {
+    try {
+      var _ = client.projections(document);
+      return true;
+    } catch (ApiException e) {
+      if (e.status() != 404) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  static void run(SpinecutClient client, List<String> documents, Round round, Terminal terminal)
+      throws IOException {
+    if (documents.isEmpty() || !isPossible(client, documents.getFirst())) {
+      return;
+    }
+    terminal.err().println("Settling...");
+    int known = await(client, documents);
+    for (int rounds = 0, before = -1; rounds < MOST_ROUNDS && known != before; rounds++) {
+      before = known;
+      round.ask();
+      known = await(client, documents);
+    }
+    report(client, documents, terminal);
+  }
+
+  /** Returns how many projections there are once none is pending. */
+  private static int await(SpinecutClient client, List<String> documents) {
+    return documents.stream().mapToInt(it -> client.awaitProjections(it).size()).sum();
+  }
+
+  private static void report(SpinecutClient client, List<String> documents, Terminal terminal)
+      throws IOException {
+    var table = new TextTable("document", "rows", "key", "build s", "size", "state");
+    for (String document : documents) {
+      for (Projection it : client.projections(document)) {
+        table.row(
+            document,
+            it.rows(),
+            it.key(),
+            String.format(Locale.ROOT, "%.1f", (double) it.buildMillis() / 1e3),
+            ByteSize.format(it.storedBytes()),
+            it.failure().orElse(it.state()));
+      }
+    }
+    terminal.println("");
+    table.print(terminal);
+  }
+}
