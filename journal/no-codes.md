@@ -44,7 +44,7 @@ A sort of `fee`, and `fee > limit` where both have words, are now in text order,
 | Refuse only where two values disagree | A survey and a new kind of string in the stored census |
 | **Refuse each value by itself** | One check on its row. Numbers pass if they have one digit after the point, since their two orders then agree |
 
-`natural-key` gives a string, so sorts, comparisons and groups needed nothing new. A key compared with a plain text would be a plausible wrong count, so that is refused where the query shows it.
+`natural-key` gives a string, so sorts, comparisons and groups needed nothing new. A key compared with a plain text would be a plausible wrong count, so a key has [a static type of its own](bugs/natural-key-passed-for-text.md).
 
 **Wrong guesses.** The refusal was expected to come before that of quoted numbers, whose `number(x)` is bad advice here, but errors with that code all ranked last. And `version/text()` lost its name, which the random test found at once.
 

@@ -187,9 +187,53 @@ class VersionNumbersTest {
         "count(//_[natural-key(version) > '3.10'])",
         "count(//_['3.10' = natural-key(version)])",
         "count(//_[natural-key(version) > version])",
-        "natural-key((//_)[1])"
+        "count(natural-key((//_)[1]))",
+        "let $least := '3.10' return count(//_[natural-key(version) >= $least])",
+        "count(for $r in //_ let $k := natural-key($r/version) where $k >= '3.10' return $r)",
+        "count(//_[natural-key(version) = ('3.9', '3.10')])",
+        "count(//_[natural-key(version) = (natural-key('3.9'), '3.10')])",
+        "count(//_/natural-key(version)[. < '3.10'])",
+        "some $k in //_/natural-key(version) satisfies $k = string(//version)",
+        "max(//_/natural-key(version)) > '3.10'",
+        "declare function local:k($v) { natural-key($v) }; count(//_[local:k(version) > '3.1'])",
+        "declare function local:old($k) { $k < '3.10' }; count(//_[local:old(natural-key(version))])",
+        "for $r in //_ order by natural-key($r/version) otherwise '3.10' return 1",
+        "count(distinct-values((//_/natural-key(version), '3.9')))"
       })
   void aKeyIsNotTakenOfANumberOrComparedWithAText(String query) {
     assertThat(outcome(query, json("version", "\"3.9\""))).startsWith("error TYPE_ERROR");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "max(//_/natural-key(version))",
+        "for $r in //_ group by $k := natural-key($r/version) return [$k, count($r)]",
+        "count(//_[starts-with(natural-key(version), '3.')])",
+        "count(//_[natural-key(version) ! string() = '3.9'])",
+        "sum(//_/number(natural-key(version)))",
+        "count(//_[natural-key(natural-key(version)) = natural-key('3.9')])",
+        "declare function local:f($k as xs:decimal) { $k }; count(local:f(natural-key('3.9')))"
+      })
+  void aKeyIsNeitherShownNorReadAsText(String query) {
+    assertThat(outcome(query, json("version", "\"3.9\"")))
+        .startsWith("error TYPE_ERROR")
+        .contains("order by natural-key($v) descending");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "let $least := natural-key('3.10') return count(//_[natural-key(version) >= $least])",
+        "count(for $r in //_ let $k := natural-key($r/version) where $k > natural-key('3.9') return $r)",
+        "count(//_[natural-key(version) = (natural-key('3.9'), natural-key('3.10'))])",
+        "count(//_[natural-key(version) < max(//_/natural-key(version))])",
+        "count(distinct-values(//_[version != '3.9']/natural-key(version)))",
+        "count(//_[(natural-key(version) otherwise natural-key('0')) > natural-key('3.9')])",
+        "declare function local:k($v) { natural-key($v) }; count(//_[local:k(version) > local:k('3.9')])",
+        "let $k := natural-key('3.9') let $k := 2 return $k"
+      })
+  void keysPassThroughVariablesAndFunctions(String query) {
+    assertThat(answer(query, json("version", "\"3.9\" \"3.10\" \"3.11\""))).isEqualTo("2");
   }
 }

@@ -124,7 +124,9 @@ public final class Parser {
     }
     functions.forEach(function -> checkDepth(function.body(), 0));
     checkDepth(body, 0);
-    return new Program(List.copyOf(functions), body).map(NamedLists::apply);
+    var program = new Program(List.copyOf(functions), body);
+    NaturalKeyUses.check(source, program);
+    return program.map(NamedLists::apply);
   }
 
   private void checkDepth(Expr expr, int depth) {

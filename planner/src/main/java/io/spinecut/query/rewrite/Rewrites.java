@@ -27,8 +27,7 @@ public final class Rewrites {
   }
 
   public static Program apply(Program plan, Arguments.Pointer pointer) {
-    Program paired =
-        plan.map(body -> Correlations.apply(NaturalKeyComparisons.check(body, pointer), pointer));
+    Program paired = plan.map(body -> Correlations.apply(body, pointer));
     Program drawn = new RandomCalls(plan, pointer).bind(RandomCallers.apply(plan, paired));
     return RootsOfItems.apply(drawn).map(Rewrites::rewrite);
   }
