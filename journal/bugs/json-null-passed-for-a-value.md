@@ -11,7 +11,7 @@
 
 `json-type(x) != 'null'` looks like the rewrite for `[x]`, but it is true where `x` is missing. The messages offer `exists(x otherwise ())`.
 
-The default is known by its form: a list written with commas, under `[1]` or `head`. At first `let $s := (x, 1) return $s[1]` still took the null, and summed 11 for 12. The parser now spells that with the list itself (`NamedLists`). Carrying a mark on the value would also reach a list that is a function's argument, but the engine and the evaluator would have had to agree on which operations keep it.
+The default is known by its form: a list written with commas, under `[1]` or `head`. At first `let $s := (x, 1) return $s[1]` still took the null, and summed 11 for 12. The first repair put the list in the variable's place, and still missed functions, paths, branches and `data`. Now `Flow` finds each `[1]` or `head` that such a list may reach, and `IndirectDefaults` spells it `($s, ())[1]`, which the engine and the evaluator already check. The price is that a null in the list's last place is refused too there. A mark on the value would be exact, but the engine and the evaluator would have had to agree on which operations keep it.
 
 **Cost.** None where the census shows that the name is never null.
 

@@ -228,4 +228,15 @@ public final class Exprs {
         || test instanceof Expr.Step
         || (test instanceof Expr.Call call && call.name().matches("not|exists|empty"));
   }
+
+  /** Whether it ends in a bare {@code *}, {@code _} or kind test. */
+  public static boolean isAnyChild(Expr expr) {
+    return switch (expr) {
+      case Expr.Path path -> isAnyChild(path.right());
+      case Expr.Step step ->
+          step.predicates().isEmpty()
+              && (step.test().name() == null || step.test().name().equals("_"));
+      default -> false;
+    };
+  }
 }

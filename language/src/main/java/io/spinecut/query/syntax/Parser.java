@@ -126,7 +126,7 @@ public final class Parser {
     checkDepth(body, 0);
     var program = new Program(List.copyOf(functions), body);
     NaturalKeyUses.check(source, program);
-    return program.map(NamedLists::apply);
+    return IndirectDefaults.apply(program);
   }
 
   private void checkDepth(Expr expr, int depth) {

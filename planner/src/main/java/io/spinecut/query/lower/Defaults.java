@@ -1,6 +1,7 @@
 package io.spinecut.query.lower;
 
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.PositionRange;
@@ -31,22 +32,11 @@ final class Defaults {
     }
     Mask found = Mask.NONE;
     for (int at = 0; at < parts.size() - 1; at++) {
-      if (!isAnyChild(parts.get(at))) {
+      if (!Exprs.isAnyChild(parts.get(at))) {
         Value first = Selection.select(context, values.get(at), PositionRange.FIRST, false);
         Nulls.refuse(context.liveOnly(found.not()), first, MESSAGE);
       }
       found = found.or(Sequences.exists(context, values.get(at)));
     }
-  }
-
-  /** Whether it ends in a bare {@code *}, {@code _} or kind test. */
-  private static boolean isAnyChild(Expr expr) {
-    return switch (expr) {
-      case Expr.Path path -> isAnyChild(path.right());
-      case Expr.Step step ->
-          step.predicates().isEmpty()
-              && (step.test().name() == null || step.test().name().equals("_"));
-      default -> false;
-    };
   }
 }
