@@ -6,6 +6,8 @@ import io.spinecut.tree.Description;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.StringForms;
+import io.spinecut.tree.StringKind;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.util.Collections;
@@ -61,7 +63,7 @@ record StoredTypes(
           && cells.hasNumbers()) {
         if (cells.hasText()) {
           types = Set.of(ColumnType.STRING);
-        } else if (types.size() > 1) {
+        } else if (types.size() > 1 && !hasOtherStrings(manifest, name)) {
           types.remove(ColumnType.STRING);
         }
       }
@@ -70,6 +72,16 @@ record StoredTypes(
       }
     });
     return columns;
+  }
+
+  /** Whether the census shows strings that no CSV would have left among numbers or Booleans. */
+  private static boolean hasOtherStrings(Manifest manifest, String name) {
+    StringForms forms = manifest.profile().stringForms(LabelTest.named(NodeKind.ELEMENT, name));
+    // It counts the numbers as numerals, and an infinity with the words, which then tell nothing.
+    return !forms.mayHave(StringKind.INFINITY)
+        && Stream.of(StringKind.values())
+            .filter(kind -> kind != StringKind.PLACEHOLDER && kind != StringKind.NUMERAL)
+            .anyMatch(forms::mayHave);
   }
 
   /** Throws if new rows were read with other types, as when another append has come between. */

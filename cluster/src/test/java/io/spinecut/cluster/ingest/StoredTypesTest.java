@@ -14,6 +14,8 @@ import io.spinecut.tree.CsvColumns.Content;
 import io.spinecut.tree.spine.Manifest;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StoredTypesTest {
   private static final String ROWS =
@@ -38,6 +40,31 @@ class StoredTypesTest {
     older.requireAlike(Map.of("id", STRING, "price", NUMBER, "note", NUMBER));
     assertThatThrownBy(() -> older.requireAlike(Map.of("id", NUMBER)))
         .hasMessageContaining("--type 'id=string'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "EU, false",
+    "a b, false",
+    "2024-01-31, false",
+    "N/A, true",
+    "inf, true",
+    "' ', true"
+  })
+  void numbersFromCsvFixTheTypeOnlyIfTheStringsCouldBeAmongThem(String text, boolean isFixed) {
+    String rows = "{\"k\":\"%s\"}\n{\"k\":\"NA\"}\n{\"k\":44}".formatted(text);
+    Manifest mixed = LocalIngest.inMemory(rows, IngestOptions.of(Format.JSONL)).manifest();
+    var columns = new CsvColumns(Map.of("k", new Content(false, true)));
+    assertThat(withoutQueries(mixed.with(columns)).exact())
+        .isEqualTo(isFixed ? Map.of("k", NUMBER) : Map.of());
+  }
+
+  @Test
+  void aMissingWordLeavesBooleansTheirType() {
+    String rows = "{\"k\":true}\n{\"k\":\"NA\"}\n{\"k\":false}";
+    Manifest mixed = LocalIngest.inMemory(rows, IngestOptions.of(Format.JSONL)).manifest();
+    var columns = new CsvColumns(Map.of("k", new Content(false, true)));
+    assertThat(withoutQueries(mixed.with(columns)).exact()).isEqualTo(Map.of("k", BOOLEAN));
   }
 
   private static StoredTypes withoutQueries(Manifest flat) {
