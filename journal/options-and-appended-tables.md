@@ -33,7 +33,7 @@ The digest also shows a worker of 0.5.0, which would have passed over the option
 
 A sent table is known by its converted text, so options count just where they change a row. Fetched sources are known by their list, whose digest now has the options. Without any it is as in 0.5.0.
 The stored types are no part of it, since an append changes them itself.
-If the document is replaced between two tries, the same file may give other text, and the second try is told that its ID has made a version.
+Other types give other text, so [an append's version records its types](bugs/a-repeated-append-was-read-with-newer-types.md) for a repeat.
 
 ## Leases
 

@@ -148,6 +148,32 @@ final class TableOptionsTest {
   }
 
   @Test
+  void aRepeatedAppendIsReadWithTheTypesOfItsFirstTime() throws IOException {
+    rig.shell().output("ingest", "d", file("a.csv", "id,zip\n1,02134\n") + "");
+    Path day = file("b.csv", "id,zip\n2,10001\n");
+    Upload upload = Upload.of("d", "csv", Source.of(day)).appending();
+    rig.shell().output("ingest", "d", day + "", "--append", "--id=command");
+    client.ingest(upload.withId("client"));
+
+    Path mixing = file("c.jsonl", "{\"id\":3,\"zip\":10002}\n");
+    Path anew = file("d.csv", "id,zip\nx,true\n");
+    for (List<String> change : List.of(List.of(mixing + "", "--append"), List.of(anew + ""))) {
+      rig.shell()
+          .output(Stream.concat(Stream.of("ingest", "d"), change.stream()).toArray(String[]::new));
+      String stored = export("d");
+      for (String id : List.of("command", "client")) {
+        rig.shell().output("ingest", "d", day + "", "--append", "--id=" + id);
+      }
+      assertThat(client.ingest(upload.withId("command")).version()).isEqualTo(2);
+      assertThat(client.ingest(upload.withId("client")).version()).isEqualTo(3);
+      assertThat(export("d")).isEqualTo(stored);
+    }
+    Path other = file("e.csv", "id,zip\n2,10003\n");
+    assertThat(rig.shell().error(WRONG_INPUT, "ingest", "d", other + "", "--append", "--id=client"))
+        .contains("other bytes");
+  }
+
+  @Test
   void rowsThatWereReadForAnEarlierVersionAreCheckedAtTheirCommit() throws IOException {
     rig.shell().output("ingest", "d", file("a.csv", "k,n\nx,1\n") + "");
     Path rival = file("b.csv", "k,n,m\nz,3,seven\n");

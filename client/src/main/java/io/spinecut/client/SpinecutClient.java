@@ -175,12 +175,15 @@ public final class SpinecutClient {
    *
    * @param format csv or parquet
    * @param under the query that selects the append's target, or empty for the root
+   * @param id the append's, so that a repeat gets the types of its first time
    */
-  public Map<String, String> columnsToAppend(String document, String format, String under) {
+  public Map<String, String> columnsToAppend(
+      String document, String format, String under, @Nullable String id) {
     Request request =
         new Request("GET", "documents", document, "columns")
             .parameter("format", format)
-            .parameter("under", under.isEmpty() ? null : under);
+            .parameter("under", under.isEmpty() ? null : under)
+            .parameter("key", id);
     request.worksUnseen = true;
     return transport.call(request).object("columns").asTexts();
   }

@@ -213,7 +213,10 @@ final class IngestCommand extends ClientCommand {
     Map<String, ColumnType> stored = new LinkedHashMap<>();
     client()
         .columnsToAppend(
-            document, reading.format().toString(), under == null ? "" : QueryText.decoded(under))
+            document,
+            reading.format().toString(),
+            under == null ? "" : QueryText.decoded(under),
+            id)
         .forEach((name, type) -> stored.put(name, ColumnType.parse(type)));
     return reading.withStoredTypes(stored);
   }

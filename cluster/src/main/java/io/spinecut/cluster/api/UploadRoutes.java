@@ -131,10 +131,14 @@ public final class UploadRoutes {
             "dtdCrc32c",
             "dtdSha256",
             "fingerprint"));
+    return Optional.of(target(context));
+  }
+
+  private static String target(Context context) {
     Optional<String> query = Requests.parameter(context, "under");
     query.ifPresent(text -> Guard.audit(context, "query", text));
     query.ifPresent(QueryTargets::parse);
-    return Optional.of(query.orElse(""));
+    return query.orElse("");
   }
 
   private void put(Context context, Caller caller, Optional<String> under) throws IOException {
@@ -177,11 +181,15 @@ public final class UploadRoutes {
   }
 
   private void columns(Context context, Caller caller) {
-    Requests.allowOnly(context, "format", "under");
+    Requests.allowOnly(context, "format", "under", "key");
     String document = Requests.documentToStore(context.pathParam("name"), caller);
     Guard.audit(context, "document", document);
     InputFormat format = InputFormat.parse(Requests.parameter(context, "format").orElse("csv"));
-    var types = uploads.storedTypes(caller.user(), document, under(context).orElseThrow(), format);
+    String user = caller.user();
+    var types =
+        Requests.parameter(context, "key")
+            .flatMap(key -> uploads.typesOfRepeat(user, document, Requests.name("an ID", key)))
+            .orElseGet(() -> uploads.storedTypes(user, document, target(context), format));
     Json.reply(context, 200, Json.object().putPOJO("columns", SkippedJson.names(types)));
   }
 

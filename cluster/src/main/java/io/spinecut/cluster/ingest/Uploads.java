@@ -216,6 +216,19 @@ public final class Uploads {
     return format.isTable() ? appender.storedTypes(user, document, under, format) : Map.of();
   }
 
+  /** The types with which a key's append was read, if it has made a version that records them. */
+  public Optional<Map<String, ColumnType>> typesOfRepeat(String user, String document, String key) {
+    return catalog.uploadOfKey(user, document, key).flatMap(Uploads::typesOfRepeat);
+  }
+
+  /** A repeat is known by its converted text, so it can't go by types that may have changed. */
+  private static Optional<Map<String, ColumnType>> typesOfRepeat(Upload record) {
+    return Optional.of(record)
+        .filter(Upload::hasVersion)
+        .map(it -> VersionInfo.of(it.getVersion()).skipped().types())
+        .filter(types -> !types.isEmpty());
+  }
+
   Reading withStoredTypes(Request request, Reading reading) {
     return request
         .under()
@@ -228,7 +241,9 @@ public final class Uploads {
   /** The document may yet change so that another copy of a refused request would fit it. */
   private Reading fitted(Request request, Upload record, Reading reading) {
     try {
-      return withStoredTypes(request, reading);
+      return typesOfRepeat(record)
+          .map(reading::withStoredTypes)
+          .orElseGet(() -> withStoredTypes(request, reading));
     } catch (SpinecutException e) {
       if (e.retryable()) {
         throw e;

@@ -6,7 +6,10 @@ import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.cluster.storage.proto.Skipped;
 import io.spinecut.cluster.storage.proto.VersionSummary;
 import io.spinecut.formats.input.SkippedLines;
+import io.spinecut.tree.ColumnType;
 import io.spinecut.tree.spine.Manifest;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 
@@ -31,6 +34,9 @@ public record VersionInfo(
     String sourceDigest,
     SkippedLines skipped,
     Optional<Origin> origin) {
+
+  /** The catalog keeps a version's record for good, so the names in it are bounded. */
+  private static final int MOST_COLUMN_CHARS = 8_192;
 
   public static VersionInfo of(FileName manifestFile, Manifest manifest) {
     return of(
@@ -76,7 +82,7 @@ public record VersionInfo(
             ? OptionalInt.of(summary.getSourceChecksum())
             : OptionalInt.empty(),
         summary.getSourceDigest(),
-        skipped(summary.getSkipped()),
+        skipped(summary.getSkipped()).withTypes(types(summary)),
         summary.hasOrigin() ? Optional.of(summary.getOrigin()) : Optional.empty());
   }
 
@@ -87,6 +93,12 @@ public record VersionInfo(
             .map(it -> new SkippedLines.Line(it.getSource(), it.getLine()))
             .toList(),
         stored.getCause());
+  }
+
+  private static Map<String, ColumnType> types(VersionSummary summary) {
+    Map<String, ColumnType> types = new LinkedHashMap<>();
+    summary.getColumnsList().forEach(it -> types.put(it.getName(), ColumnType.parse(it.getType())));
+    return types;
   }
 
   /** The length of the source that its own upload brought. */
@@ -115,6 +127,12 @@ public record VersionInfo(
       skipped
           .first()
           .forEach(it -> stored.addFirstBuilder().setSource(it.source()).setLine(it.line()));
+    }
+    Map<String, ColumnType> types = skipped.types();
+    if (baseBytes > 0
+        && types.keySet().stream().mapToInt(String::length).sum() <= MOST_COLUMN_CHARS) {
+      types.forEach(
+          (name, type) -> summary.addColumnsBuilder().setName(name).setType(type.toString()));
     }
     return ByteString.copyFrom(Envelope.wrap(summary.build()));
   }
