@@ -3,7 +3,9 @@ package io.spinecut.query.projection;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.logical.Lazier;
 import io.spinecut.query.logical.Program;
+import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.projection.Coverage.Scope;
 import io.spinecut.query.projection.Coverage.Shape;
 import io.spinecut.query.projection.Projection.Part;
@@ -68,13 +70,30 @@ public final class ProjectionRewrite {
   /** Empty unless the query uses the key, and the projection has all that it reads. */
   public static Optional<Program> apply(Program query, Projection projection) {
     Expr body = Inlining.bodyOf(query);
-    if (Ancestry.isRead(body)) {
+    if (Ancestry.isRead(body) || hasUnseenSort(body)) {
       return Optional.empty();
     }
     List<Part> parts = projection.parts();
     return attempt(body, projection, parts)
         .or(() ->
             parts.size() == 1 ? Optional.empty() : attempt(body, projection, parts.reversed()));
+  }
+
+  /** The source may run again without such a sort, and then gives no hint about it. */
+  private static boolean hasUnseenSort(Expr body) {
+    try {
+      return sorts(body) > 0
+          && sorts(Lazier.of(new Program(List.of(), body), Lazier.Reach.ONLY_USE).body())
+              < sorts(body);
+    } catch (Refusal _) {
+      return true;
+    }
+  }
+
+  private static long sorts(Expr expr) {
+    List<Clause> clauses = expr instanceof Expr.Flwor flwor ? flwor.clauses() : List.of();
+    return clauses.stream().filter(Clause.OrderBy.class::isInstance).count()
+        + Exprs.operands(expr).stream().mapToLong(ProjectionRewrite::sorts).sum();
   }
 
   private static Optional<Program> attempt(Expr body, Projection projection, List<Part> parts) {

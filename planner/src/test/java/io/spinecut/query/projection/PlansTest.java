@@ -71,6 +71,7 @@ class PlansTest {
           for $p in //p group by $k := $p/@u return count($p/..)
           for $a in //p, $b in //q where $a/ref = $b/@id return $a/n/data()
           count(for $a in //p, $b in //q where $a/n < $b/n and $a/ref = $b/@id return $a)
+          count(for $p in //p group by $k := $p/@u order by $k return $k)
           count(//p[number(n) = //q/number(n)])
           count(distinct-values(//t[count(.//b) > 1]/p/@u))
           count(distinct-values(//p[spinecut.0/a]/@u))
