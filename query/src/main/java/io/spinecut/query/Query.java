@@ -53,6 +53,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -278,7 +279,7 @@ public final class Query {
   Result run(
       Layout layout, Page page, SuperstepExecutor executor, Supplier<List<ColumnSurvey>> types) {
     try {
-      return Heap.within(() -> runAttempts(layout, page, executor, types));
+      return Heap.within(() -> runAttempts(layout, page, executor, types, 0));
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;
     }
@@ -331,9 +332,13 @@ public final class Query {
   }
 
   private Result runAttempts(
-      Layout layout, Page page, SuperstepExecutor executor, Supplier<List<ColumnSurvey>> types) {
+      Layout layout,
+      Page page,
+      SuperstepExecutor executor,
+      Supplier<List<ColumnSurvey>> types,
+      int earlierSupersteps) {
     Set<Attempt> tried = new HashSet<>();
-    int supersteps = 0;
+    int supersteps = earlierSupersteps;
     for (Attempt attempt = new Attempt(sets, false, Tactic.SETTLING, null); tried.add(attempt); ) {
       Query query = new Query(attempt.lazier == null ? this : attempt.lazier, attempt.sets, kept);
       try {
@@ -372,10 +377,21 @@ public final class Query {
                     ? Tactic.SETTLING_AND_RANKING_FIRST
                     : Tactic.RANKING_FIRST);
       } catch (SpinecutException e) {
-        attempt = query.afterError(attempt, e, layout, page);
+        attempt =
+            query.afterError(attempt, explained(e, layout, executor, supersteps), layout, page);
       }
     }
     throw new IllegalStateException("a query came back to a plan that it had given up: " + tried);
+  }
+
+  private SpinecutException explained(
+      SpinecutException error, Layout layout, SuperstepExecutor executor, int supersteps) {
+    Function<Expr, Answer> runner =
+        body ->
+            within(_ -> body)
+                .runAttempts(layout, Page.FIRST, executor, List::of, supersteps)
+                .answer();
+    return isDeep ? error : StrayNumbers.explain(error, source, written.body(), runner);
   }
 
   /** Null unless a check has failed that another plan may pass, or fail with a better error. */

@@ -40,6 +40,8 @@ class StrayNumbersTest {
           count(for $c in /json/_, $p in /json/_ where %s return $c) => $p/name => $c/parent => 2
           sum(for $c in /json/_ return count(/json/_[%s])) => name => $c/parent => 2
           count(for $c in /json/_, $p in /json/_ where $c/link = $p/link and %s return $c) => $c/parent => $p/name => 2
+          count(for $c in //_, $p in //_ let $k := $c/parent where %s return $c) => $k => $p/name => 2
+          count(for $c in /json/_ where some $p in /json/_ satisfies %s return $c) => $c/parent => $p/name => 2
           count(/json/_[%s]) => parent => link => 1
           count(/json/_[%s]) => link => parent => 1
           """)
@@ -47,11 +49,27 @@ class StrayNumbersTest {
     String rewrite = "string(%s) = string(%s) and %s != ''".formatted(a, b, a);
     for (LocalDocument cut : COMMENTS) {
       assertThatThrownBy(() -> Answers.run(form.formatted(a + " = " + b), cut))
-          .hasMessageContainingAll(
-              "string(a) = string(b), and a != ''", "b[json-type(.) = 'number']")
+          .hasMessageStartingWith("'parent' has the number 362,")
+          .hasMessageContaining("string(a) = string(b), and a != ''")
           .hasMessageNotContaining("number()");
       assertThat(Answers.of(form.formatted(rewrite), cut)).isEqualTo(answer);
-      assertThat(Answers.of("string(//parent[json-type(.) = 'number'])", cut)).isEqualTo("362");
+    }
+  }
+
+  @Test
+  void theNumberIsTheFirstOfTheRowsThatAreJoined() {
+    String lines =
+        """
+        {"kind":"post","name":"a","parent":1,"user":{"parent":2}}
+        {"kind":"reply","name":"b","parent":"a"}
+        {"kind":"reply","name":"c","parent":3}
+        {"kind":"reply","name":"d","parent":4}
+        """;
+    String join =
+        "count(for $c in /json/_[kind = 'reply'], $p in /json/_ where $c/parent = $p/name return $c)";
+    for (LocalDocument cut : cuts(lines)) {
+      assertThatThrownBy(() -> Answers.run(join, cut))
+          .hasMessageStartingWith("'parent' has the number 3,");
     }
   }
 

@@ -19,6 +19,11 @@ public final class Coercions {
   /** For a value that is used as a number and isn't one. */
   static final String NUMBER_ADVICE = ", unless number() makes it NaN";
 
+  /** The same in an equality between nodes. */
+  public static final String EQUALITY_ADVICE =
+      ", since it is compared with one. Either may be the odd one out. To compare both as text,"
+          + " write string(a) = string(b), and a != '' to keep nulls apart";
+
   private static final List<JsonType> NO_CONTAINERS =
       List.of(JsonType.NONE, JsonType.STRING, JsonType.NUMBER, JsonType.BOOLEAN, JsonType.NULL);
 

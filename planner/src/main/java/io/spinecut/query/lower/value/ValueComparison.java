@@ -28,11 +28,6 @@ import java.util.function.Supplier;
  * comparison and no check.
  */
 final class ValueComparison {
-  private static final String AS_TEXT =
-      ", since it is compared with one. Either may be the odd one out: b[json-type(.) = 'number']"
-          + " finds the numbers. To compare both as text, write string(a) = string(b), and a != ''"
-          + " to keep nulls apart";
-
   private final Context context;
   private final Relation relation;
 
@@ -363,7 +358,7 @@ final class ValueComparison {
       VersionNumbers.refuseOrder(context, nodes, others);
       refuseOrder(nodes, nonBooleans, "a Boolean can only be ordered against a Boolean", BOOLEAN);
     }
-    String advice = isOrder() ? Coercions.NUMBER_ADVICE : AS_TEXT;
+    String advice = isOrder() ? Coercions.NUMBER_ADVICE : Coercions.EQUALITY_ADVICE;
     refuseNonNumbers(nodes, () -> has(others, NUMBER), advice, NONE, STRING, NUMBER);
     return unequal(nodes, any, OBJECT).or(unequal(nodes, nonBooleans, BOOLEAN));
   }
