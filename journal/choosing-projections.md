@@ -57,3 +57,15 @@ The cluster chose eight. Four were kept, one failed on a key with several values
   A copy with only the columns that were asked for would fit, and is the next thing to try when a wide one doesn't.
 - A size is known only after the build, so an evicted copy has cost its whole build.
 - The benchmark waits for builds, and asks again while that leads to new ones, because of the alternatives.
+
+The choice by cost, once, on the same host: 2.5 million rows in the order of `t`, and a distinct count of users in a window of `t`, with new literals each time.
+
+| Queries, in order | Read | Task ms |
+|---|---|---|
+| two windows of 2,000 rows | the copy, cold | 1,454 and 824 |
+| six more, after the trial | the source | 4 to 22 |
+| a window of 2 million rows | the source | 892 |
+| two more | the copy | 196 and 111 |
+
+So a workload that mixes both under one form keeps the wide windows' gain and loses the narrow ones'. Telling them apart needs an estimate of what the source would skip.
+A `drain --wait` that began 3 s into that copy's build stopped it, and ended in 3 s. The next build succeeded.
