@@ -139,7 +139,13 @@ public final class Ancestry {
     }
     List<Expr> start = Paths.unfiltered(steps.subList(0, length));
     List<Expr> tests = predicates(steps.get(length - 1));
+    // Whether a path through items misleads depends on the members that aren't arrays too.
+    boolean goesOnFromItems =
+        bare < steps.size()
+            && start.stream()
+                .anyMatch(it -> it instanceof Expr.Step step && "_".equals(step.test().name()));
     if (!canCarry(start)
+        || goesOnFromItems
         || !tests.stream().allMatch(Coverage::isCondition)
         || (descends(start) && !(isTested && bare == steps.size()))) {
       return path;

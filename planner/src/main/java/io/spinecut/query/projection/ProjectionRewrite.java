@@ -15,6 +15,7 @@ import io.spinecut.query.projection.Relation.Keys;
 import io.spinecut.query.projection.Relation.Lookup;
 import io.spinecut.query.projection.Relation.Loop;
 import io.spinecut.query.projection.Relation.Scan;
+import io.spinecut.tree.VersionNames;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -173,6 +174,10 @@ public final class ProjectionRewrite {
   }
 
   private @Nullable Shape groups(Expr.Flwor flwor, Aggregate aggregate, Part part, Scope outer) {
+    // Such a key is bound as a plain number, which is never refused for being a version.
+    Coverage.require(
+        !projection.hasRespelledKeys()
+            || projection.definition().namesInKey().stream().noneMatch(VersionNames::matches));
     Coverage.require(
         part.mostRows() <= MOST_IN_SET
             || Relations.distinctCounts(aggregate, flwor.result()).isEmpty());

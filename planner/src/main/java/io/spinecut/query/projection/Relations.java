@@ -223,6 +223,7 @@ final class Relations {
         case Clause.Let(_, String name, Expr value)
             when !values.containsKey(name)
                 && !mentions(filters, name)
+                && !mentions(List.copyOf(values.values()), name)
                 && Paths.fromRow(value, values) instanceof Expr fromRow ->
             values.put(name, fromRow);
         case Clause.GroupBy(_, List<String> names)

@@ -72,6 +72,8 @@ class PlansTest {
           for $a in //p, $b in //q where $a/ref = $b/@id return $a/n/data()
           count(for $a in //p, $b in //q where $a/n < $b/n and $a/ref = $b/@id return $a)
           count(for $p in //p group by $k := $p/@u order by $k return $k)
+          count(distinct-values(/json/_[line/_[qty > 5]]/rs/_/u))
+          let $k := 10 return for $r in //p let $y := $k * $r/z group by $k := $r/u return sum($y)
           count(//p[number(n) = //q/number(n)])
           count(distinct-values(//t[count(.//b) > 1]/p/@u))
           count(distinct-values(//p[spinecut.0/a]/@u))
@@ -120,6 +122,14 @@ class PlansTest {
         .isPresent()
         .isEqualTo(plan(query, unique).map(PlanWriter::key));
     assertThat(plan(query, repeating(unique, 2))).isEmpty();
+  }
+
+  @Test
+  void versionsThatAreNumbersAreLeftToTheSourceIfTheyWouldBeRespelled() {
+    String query = "for $r in //p group by $k := $r/app_version order by $k return $k";
+    Projection plain = imagined(wanted(query).getFirst(), query);
+    assertThat(plan(query, new Projection(plain.definition(), true, plain.parts(), true, true)))
+        .isEmpty();
   }
 
   /** The same, where the keys of the first few sides repeat. */
