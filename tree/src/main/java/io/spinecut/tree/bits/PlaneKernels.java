@@ -33,6 +33,8 @@ public interface PlaneKernels {
    */
   void spread(long[] dense, long[] mask, int words, long[] into);
 
-  /** The inverse of {@link #spread}. */
+  /** The inverse of {@link #spread}. The two arrays may be one. */
   void pack(long[] values, long[] mask, int words, long[] dense);
+
+  void pack(int[] values, long[] mask, int words, int[] dense);
 }

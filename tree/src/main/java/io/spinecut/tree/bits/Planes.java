@@ -30,24 +30,6 @@ public record Planes(byte[] bytes, int offset, int count, int bits) {
     return Bits.words(count);
   }
 
-  /** Only the values of a mask, which has so many. They last as long as the tile. */
-  public Planes only(long[] places, int chosen, Scratch scratch) {
-    int planeBytes = Long.BYTES * Bits.words(chosen);
-    byte[] fewer = scratch.kept.bytes(planeBytes * bits);
-    int mark = scratch.temporary.mark();
-    long[] plane = scratch.temporary.mask(count);
-    long[] dense = scratch.temporary.mask(count);
-    for (int bit = 0; bit < bits; bit++) {
-      withBit(bit, plane);
-      Bits.extract(plane, places, count, dense);
-      for (int at = 0; at < planeBytes; at += Long.BYTES) {
-        Bytes.setLong(fewer, bit * planeBytes + at, dense[at / Long.BYTES]);
-      }
-    }
-    scratch.temporary.release(mark);
-    return new Planes(fewer, 0, chosen, bits);
-  }
-
   /** The offset after the last plane. */
   public int end() {
     return offset + 8 * words() * bits;

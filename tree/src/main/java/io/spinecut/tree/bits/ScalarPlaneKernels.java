@@ -116,4 +116,14 @@ final class ScalarPlaneKernels implements PlaneKernels {
       }
     }
   }
+
+  @Override
+  public void pack(int[] values, long[] mask, int words, int[] dense) {
+    int next = 0;
+    for (int word = 0; word < words; word++) {
+      for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
+        dense[next++] = values[word << 6 | Long.numberOfTrailingZeros(bits)];
+      }
+    }
+  }
 }

@@ -275,6 +275,18 @@ final class VectorPlaneKernels implements PlaneKernels {
     }
   }
 
+  @Override
+  public void pack(int[] values, long[] mask, int words, int[] dense) {
+    int next = 0;
+    for (int row = 0; row < 64 * words; row += INTS.length()) {
+      long bits = mask[row >>> 6] >>> row & ((1 << INTS.length()) - 1);
+      IntVector.fromArray(INTS, values, row)
+          .compress(VectorMask.fromLong(INTS, bits))
+          .intoArray(dense, next);
+      next += Long.bitCount(bits);
+    }
+  }
+
   /** The launcher has the JIT inline these, by the class's name. */
   private static final class Vectors {
 

@@ -78,6 +78,11 @@ class PlaneKernelsTest {
             .toArray();
     kernels.pack(Arrays.copyOf(values, count + 128), chosen, planes.words(), unpacked);
     assertThat(Arrays.copyOf(unpacked, dense.length)).isEqualTo(dense);
+    int[] inPlace =
+        Arrays.stream(Arrays.copyOf(values, count + 128)).mapToInt(it -> (int) it).toArray();
+    kernels.pack(inPlace, chosen, planes.words(), inPlace);
+    assertThat(Arrays.copyOf(inPlace, dense.length))
+        .isEqualTo(Arrays.stream(dense).mapToInt(it -> (int) it).toArray());
     kernels.spread(Arrays.copyOf(dense, dense.length + 64), chosen, planes.words(), unpacked);
     assertThat(Arrays.copyOf(unpacked, count)).isEqualTo(kept);
   }

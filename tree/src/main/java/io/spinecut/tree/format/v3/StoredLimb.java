@@ -3,6 +3,7 @@ package io.spinecut.tree.format.v3;
 import io.spinecut.tree.Limb;
 import io.spinecut.tree.TileSums;
 import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.ChosenPlanes;
 import io.spinecut.tree.bits.PlaneKernels;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
@@ -17,7 +18,8 @@ final class StoredLimb implements Limb {
   private final int rows;
   private final int places;
   private final Scratch.Pool temporary;
-  private @Nullable Planes planes;
+  private byte @Nullable [] part;
+  private @Nullable ChosenPlanes planes;
   private long @Nullable [] holders;
 
   /** Which of the column's numbers hold it. */
@@ -123,7 +125,7 @@ final class StoredLimb implements Limb {
     if (members == null) {
       Scratch.Pool kept = column.scratch().kept;
       long[] mask = kept.mask(column.count());
-      RowSets.read(planes().bytes(), 0, header.holders(), column.count(), mask);
+      RowSets.read(part(), 0, header.holders(), column.count(), mask);
       members = new RankedMask(mask, column.count(), kept);
     }
     return members;
@@ -155,7 +157,7 @@ final class StoredLimb implements Limb {
 
   @Override
   public boolean unscaledPacked(int[] into, long[] written) {
-    planes().unpack((int) minimum(), into, temporary);
+    planes().unpack((int) minimum(), into);
     if (places == rows) {
       Bits.fill(written, rows);
       PlaneKernels.BEST.keep(holders(), Bits.words(rows), into);
@@ -170,7 +172,7 @@ final class StoredLimb implements Limb {
     int mark = temporary.mark();
     long[] packed = placesOf(chosen);
     int count = Bits.count(packed, places);
-    long sum = count == 0 ? 0 : PlaneKernels.BEST.sum(planes(), packed) + minimum() * count;
+    long sum = count == 0 ? 0 : planes().sum(packed) + minimum() * count;
     temporary.release(mark);
     return sum;
   }
@@ -181,7 +183,7 @@ final class StoredLimb implements Limb {
       return OptionalLong.of(minimum());
     }
     int mark = temporary.mark();
-    long extreme = minimum() + planes().extreme(placesOf(chosen), sign, temporary);
+    long extreme = minimum() + planes().extreme(placesOf(chosen), sign);
     temporary.release(mark);
     return OptionalLong.of(extreme);
   }
@@ -221,7 +223,7 @@ final class StoredLimb implements Limb {
   void codes(Slots slots, int[] into) {
     int mark = temporary.mark();
     int[] codes = places == rows ? into : temporary.ints(places);
-    planes().unpack(codes, temporary);
+    planes().unpack(0, codes);
     if (places < rows) {
       slots.spread(codes, into);
     }
@@ -247,22 +249,32 @@ final class StoredLimb implements Limb {
       holders =
           isDense()
               ? column.holders()
-              : column.subset(planes().bytes(), header.holders(), column.holders(), column.count());
+              : column.subset(part(), header.holders(), column.holders(), column.count());
     }
     return holders;
   }
 
-  private Planes planes() {
+  /** The set of the holders, and then the planes. */
+  private byte[] part() {
+    if (part == null) {
+      part = column.part(offset, bytes());
+    }
+    return part;
+  }
+
+  /** By place. */
+  private ChosenPlanes planes() {
     if (planes == null) {
-      byte[] bytes = column.part(offset, bytes());
       int start = RowSets.bytes(header.holders(), column.count());
-      planes = new Planes(bytes, start, header.places(column.storedRows()), header.bits());
-      if (planes.count() > places) {
+      Planes stored = new Planes(part(), start, header.places(column.storedRows()), header.bits());
+      long[] held = null;
+      if (stored.count() > places) {
+        held = column.scratch().kept.mask(stored.count());
         int mark = temporary.mark();
-        long[] held = column.sections().storedRowsOf(holders());
-        planes = planes.only(held, places, column.scratch());
+        Bits.copy(column.sections().storedRowsOf(holders()), held, stored.count());
         temporary.release(mark);
       }
+      planes = new ChosenPlanes(stored, held, column.scratch());
     }
     return planes;
   }
