@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * members.
  */
 final class FoldedRuns {
+  /** The gaps of so few runs are counted on their planes, 64 at a time. */
+  private static final int MAX_COUNTED_RUNS = 8;
+
   /** How many gaps are filled. They are numbered in order. */
   final int gaps;
 
@@ -93,6 +96,30 @@ final class FoldedRuns {
       planes.unpack(runOf, scratch.temporary);
     }
     return runOf;
+  }
+
+  /** How many nodes fill a range of gaps. */
+  int nodesOf(int from, int to) {
+    int total = 0;
+    if (runs > MAX_COUNTED_RUNS) {
+      int[] byGap = runOf();
+      for (int gap = from; gap < to; gap++) {
+        total += nodes[byGap[gap]];
+      }
+      return total;
+    }
+    for (int word = from >>> 6; word < Bits.words(to); word++) {
+      long left = word == from >>> 6 ? -1L << from : -1L;
+      left &= word == to >>> 6 ? (1L << to) - 1 : -1L;
+      for (int run = 0; run < runs; run++) {
+        long alike = left;
+        for (int bit = 0; bit < planes.bits(); bit++) {
+          alike &= planes.word(bit, word) ^ ((run >>> bit & 1) - 1L);
+        }
+        total += nodes[run] * Long.bitCount(alike);
+      }
+    }
+    return total;
   }
 
   /** 2 for a field with a value, and otherwise 1. */

@@ -114,14 +114,7 @@ final class TileRanks {
 
   /** The nodes of so many gaps from the first. It counts on from the last answer. */
   private int nodesInGaps(int gaps) {
-    int[] nodes = tile.runs().nodes;
-    int[] runOf = tile.runs().runOf();
-    int between = 0;
-    for (int gap = Math.min(gaps, countedGaps), end = Math.max(gaps, countedGaps);
-        gap < end;
-        gap++) {
-      between += nodes[runOf[gap]];
-    }
+    int between = tile.runs().nodesOf(Math.min(gaps, countedGaps), Math.max(gaps, countedGaps));
     countedNodes += gaps < countedGaps ? -between : between;
     countedGaps = gaps;
     return countedNodes;
