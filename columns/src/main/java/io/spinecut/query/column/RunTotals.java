@@ -2,15 +2,20 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Integers;
+import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Exact sums and extremes of the items of {@link Runs}. */
 public final class RunTotals {
+  /** If at most one parent in so many is asked about, the others' runs are left out. */
+  private static final int FEW_PARENTS = 16;
+
   private RunTotals() {}
 
   /** Each parent's sum, which may not be valid where it is 0. */
@@ -43,13 +48,25 @@ public final class RunTotals {
 
   private static Narrow totals(Runs runs, Narrow numbers, int sign, long[] valid) {
     long bound = sign == 0 ? numbers.mass() : numbers.bound();
+    Scratch parents = runs.parents;
+    Function<long[], Integers> ofItems =
+        items -> {
+          Selection given = runs.items.exactly(items);
+          return runs.totals(numbers.values(given), given, sign, bound);
+        };
+    Lazy<Integers> all = new Lazy<>(() -> ofItems.apply(numbers.valid));
     Store store =
-        Store.packed(
-            runs.parents,
-            valid,
-            _ -> {
-              Selection given = runs.items.exactly(numbers.valid);
-              return runs.totals(numbers.values(given), given, sign, bound);
+        Store.deferred(
+            parents,
+            parents::none,
+            rows -> {
+              long[] wanted = parents.and(valid, rows.mask());
+              int count = parents.count(wanted);
+              if (count == 0 || count > parents.count(valid) / FEW_PARENTS) {
+                return rows.repack(all.get(), parents.exactly(valid));
+              }
+              long[] items = runs.items.and(numbers.valid, runs.itemsOf(wanted));
+              return rows.repack(ofItems.apply(items), parents.exactly(wanted));
             });
     if (sign == 0) {
       store.zeroOutside(() -> valid);
