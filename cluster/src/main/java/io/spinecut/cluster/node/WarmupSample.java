@@ -32,7 +32,8 @@ record WarmupSample(Format format, String source, List<String> queries) {
         () -> nestedJson(records),
         () -> keyedJson(2 * records),
         () -> xmlElements(records / 2),
-        () -> xmlAttributes(records / 2));
+        () -> xmlAttributes(records / 2),
+        () -> groupedJson(records));
   }
 
   private static WarmupSample flatJson(int records) {
@@ -77,6 +78,27 @@ record WarmupSample(Format format, String source, List<String> queries) {
         "count(/json/_[claims/P9/_[amount < %d] or claims/P700])");
   }
 
+  /** Records with an array of records, as a projection has them. Their tiles go by paths. */
+  private static WarmupSample groupedJson(int records) {
+    SplittableRandom random = new SplittableRandom(6);
+    List<String> rows = text(new Dump(DumpSchema.COMMENTS, records, 6)).lines().toList();
+    StringBuilder groups = new StringBuilder();
+    for (int from = 0, to; from < rows.size(); from = to) {
+      to = Math.min(rows.size(), from + 1 + random.nextInt(1 << random.nextInt(6)));
+      groups.append("{\"key\":\"k").append(100_000 + from).append("\",\"rows\":[");
+      groups.append(String.join(",", rows.subList(from, to))).append("]}\n");
+    }
+    return new WarmupSample(
+        Format.JSONL,
+        groups.toString(),
+        List.of(
+            "for $g in /json/_ let $r := $g/rows/_[score > %d mod 5] where exists($r)"
+                + " order by count($r) descending return [$g/key, count($r)]",
+            "for $g in /json/_ let $r := $g/rows/_ order by sum($r/score) descending"
+                + " return [$g/key, avg($r/toxicity), max($r/score) + %d]",
+            "count(/json/_[sum(rows/_[created >= '2023-06-14']/score) > %d mod 50])"));
+  }
+
   private static WarmupSample xmlElements(int records) {
     return dump(
         Format.XML,
@@ -102,8 +124,12 @@ record WarmupSample(Format format, String source, List<String> queries) {
   }
 
   private static WarmupSample dump(Format format, Dump dump, String... queries) {
+    return new WarmupSample(format, text(dump), List.of(queries));
+  }
+
+  private static String text(Dump dump) {
     try (InputStream source = dump.open()) {
-      return new WarmupSample(format, new String(source.readAllBytes(), UTF_8), List.of(queries));
+      return new String(source.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
