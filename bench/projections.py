@@ -53,7 +53,7 @@ class Cluster:
     def __init__(self, launcher: str, folder: str) -> None:
         self.launcher = launcher
         self.folder = folder
-        self.run("up", "--port=0", "--workers=8", "--cores=8", "--no-warmup", f"--dir={folder}")
+        self.run("up", "--port=0", "--workers=8", "--cores=8", f"--dir={folder}")
         self.access = json.loads(Path(folder, "cluster.json").read_text())
 
     def run(self, *arguments: str) -> None:

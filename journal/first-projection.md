@@ -58,7 +58,7 @@ We took that over a hold in the pin, which would tie a derived thing to the one 
 | comments, JSON | 89–99 | **172–221** | 357 | 186 |
 | posts, XML | 28–39 | **45–47** | 535 | 78 |
 
-The first ingest and the first build ran on cold code.
+The first ingest and the first build ran on cold code. So, it turned out, did the queries: the script then started its cluster without the warm-up, and [settled, the top ten takes 17 ms in one process](scans-of-projections.md).
 
 - **We expected a sixteenth of the task time, and got 1.3 to 28 times less.** The copies by hand had one or two columns. Top tens miss the target of 30 ms a GB by up to five times.
 - **A narrow window of time is dearer on the copy,** since the source prunes by it and the copy can't. A match has to be weighed by cost.
