@@ -63,3 +63,21 @@ The first ingest and the first build ran on cold code. So, it turned out, did th
 - **We expected a sixteenth of the task time, and got 1.3 to 28 times less.** The copies by hand had one or two columns. Top tens miss the target of 30 ms a GB by up to five times.
 - **A narrow window of time is dearer on the copy,** since the source prunes by it and the copy can't. A match has to be weighed by cost.
 - **A build costs 1.2 to 2.4 ingests,** where the target is one for all of a document's projections. It surveys by queries, spells each row as text, sorts that as a stored result, and tokenizes it again. Writing columns directly through one sort should replace all of that. The rewrite and the catalog don't depend on it.
+
+## In turn with the release
+
+The same script with the warm-up on, on 16 of the VM's cores: 7d640650 and e7a4c93e in turn, three clusters each. The VM's host was busy in the first three runs, so the source's figures differ by up to a third with no change to its code.
+
+| Query on 1 GB | Release: wait, ms | Task ms | Now, on the source: wait | Now, as it chooses: wait | Task ms |
+|---|---|---|---|---|---|
+| top ten authors | 114–127 | 540–648 | 96–123 | 33–50 | 100–114 |
+| the same, filtered | 64–76 | 215–262 | 56–84 | 34–54 | 93–142 |
+| distinct authors | 92–119 | 451–517 | 85–111 | 15–20 | 13 |
+| authors past a threshold | 100–117 | 533–623 | 88–113 | 32–39 | 58–64 |
+| distinct authors of one day | 24–34 | 41–52 | 22–25 | 24–34, from the source | 28–35 |
+| top ten owners in XML, filtered | 73–76 | 274–332 | 49–59 | 22–27 | 38–43 |
+| distinct owners in XML | 55–73 | 222–307 | 44–54 | 11–12 | 7–9 |
+
+- The narrow window now goes back to the source by itself.
+- **The warm-up didn't close the gap.** After 15 runs a top ten still takes 100 task ms on a cluster, where one settled process takes 15. We don't know how much of that is cold code, and how much the cost of each task.
+- Builds took 1.1 to 2.1 times their ingests' CPU. Both then include what was left of the warm-up, so the earlier table is the better measure.
