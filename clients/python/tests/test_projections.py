@@ -32,7 +32,7 @@ class ProjectionsTest(unittest.TestCase):
     def test_so_does_the_command(self) -> None:
         self.store("keyed-too")
         listed = spinecut("projections", "keyed-too", "--add", "//p", "--key", "@by", "--wait")
-        self.assertRegex(listed.decode(), r"ready +//p +@by .* @by @n")
+        self.assertRegex(listed.decode(), r"ready +user +//p +@by .* @by @n")
         id = json.loads(spinecut("projections", "keyed-too", "--json"))["projections"][0]["id"]
         for option, read in ("--no-reuse", [id]), ("--no-projections", []):
             reply = json.loads(spinecut("query", "keyed-too", QUERY, "--json", option))
