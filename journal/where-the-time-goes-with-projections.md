@@ -12,7 +12,7 @@ Which dear forms read a projection, which don't and why, what did the builds cos
 **There is no settled figure.** After 24 minutes, 17 of them without queries, 12 of 26 projections were still pending, and our time was up.
 With the nine that were ready and no build running, the p99 was 2.1 s.
 
-No answer was wrong, and no node crashed.
+No answer was wrong, and no node crashed. After these runs the default of `budgetPercent` became 0. Below, "the defaults" are those before that.
 
 ## The runs
 
