@@ -8,6 +8,7 @@
 
 **Fix.** It asks the census what kinds of strings there are. With any but numerals and words for a missing value, the column is mixed, and an append's cells give its type.
 
-The first draft took numerals as evidence too, but the census counts the numbers among them. It also counts infinities with amounts, times of day and `false`. A column with any of those still counts as numbers, or a word would no longer stop an append to numbers that have one `inf`.
+The first draft took numerals as evidence too, but the census counts the numbers among them. It also counts infinities with amounts, times of day and `false`. A column with any of those at first still counted as numbers, or a word would no longer have stopped an append to numbers that have one `inf`.
+Where the census can't tell, an append now queries the column's distinct strings, and it counts as numbers only if all are words for a missing value or infinities. That costs such a table a query for each of those columns and each append.
 
 **Test.** `StoredTypesTest`.

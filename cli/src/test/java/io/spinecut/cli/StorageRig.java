@@ -187,6 +187,12 @@ final class StorageRig implements AutoCloseable {
     }
 
     @Override
+    public List<String> memberStrings(
+        String user, Version version, String query, String key, int most) {
+      throw new UnsupportedOperationException("this rig runs no queries");
+    }
+
+    @Override
     public Map<String, Set<JsonType>> memberTypes(String user, Version version, String query) {
       throw new UnsupportedOperationException("this rig runs no queries");
     }

@@ -102,15 +102,38 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
   public static Query memberTypes(Query query) {
     return query.within(it -> {
       int at = it.position();
-      var items = new Expr.Step(at, Axis.CHILD, new NodeTest(NodeKind.ELEMENT, "_"), List.of());
-      var members = new Expr.Step(at, Axis.CHILD, new NodeTest(NodeKind.ELEMENT, null), List.of());
       Expr self = new Expr.ContextItem(at);
       List<Expr> parts =
           List.of(call("json-type", self), new Expr.StringLiteral(at, " "), call("name", self));
-      Expr all = new Expr.Path(at, new Expr.Path(at, it, items), members);
-      return call(
-          "distinct-values", new Expr.SimpleMap(at, all, new Expr.Call(at, "concat", parts)));
+      return distinct(membersOfItems(it), new Expr.Call(at, "concat", parts));
     });
+  }
+
+  /** For the objects in the query's array: each string that stands under a key. */
+  public static Query memberStrings(Query query, String key) {
+    return query.within(it -> {
+      Expr strings = having(having(membersOfItems(it), "name", key), "json-type", "string");
+      return distinct(strings, call("string", new Expr.ContextItem(it.position())));
+    });
+  }
+
+  private static Expr membersOfItems(Expr array) {
+    int at = array.position();
+    var items = new Expr.Step(at, Axis.CHILD, new NodeTest(NodeKind.ELEMENT, "_"), List.of());
+    var members = new Expr.Step(at, Axis.CHILD, new NodeTest(NodeKind.ELEMENT, null), List.of());
+    return new Expr.Path(at, new Expr.Path(at, array, items), members);
+  }
+
+  private static Expr having(Expr nodes, String function, String value) {
+    int at = nodes.position();
+    Expr own = call(function, new Expr.ContextItem(at));
+    Expr wanted = new Expr.StringLiteral(at, value);
+    return new Expr.Filter(
+        at, nodes, new Expr.Comparison(at, Expr.Relation.EQUAL, true, own, wanted));
+  }
+
+  private static Expr distinct(Expr nodes, Expr value) {
+    return call("distinct-values", new Expr.SimpleMap(nodes.position(), nodes, value));
   }
 
   /** A function of each of the query's items, in the query's own order. */

@@ -87,6 +87,19 @@ public record QueryTargets(Supplier<QueryService> queries) implements Targets {
     return types;
   }
 
+  @Override
+  public List<String> memberStrings(
+      String user, Version version, String query, String key, int most) {
+    Query listing = Subtrees.memberStrings(parse(query), key);
+    Answer answer =
+        queries
+            .get()
+            .answerUnrecorded(user, version, listing, new Page(0, most), () -> false)
+            .answer();
+    return ((Answer.Table) answer)
+        .rows().stream().map(row -> ((Answer.Atom) row.getFirst()).text()).toList();
+  }
+
   private static SpinecutException bad(String found) {
     return SpinecutException.invalid(
         "BAD_TARGET", "an append goes under one element or array, and its query " + found);

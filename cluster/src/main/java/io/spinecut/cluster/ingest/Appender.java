@@ -69,10 +69,12 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
   }
 
   private StoredTypes storedTypes(String user, Version base, String under) {
+    String table = under.isEmpty() ? "/*" : under;
     return new StoredTypes(
         manifests.load(base),
         under.isEmpty(),
-        () -> targets.memberTypes(user, base, under.isEmpty() ? "/*" : under));
+        () -> targets.memberTypes(user, base, table),
+        key -> targets.memberStrings(user, base, table, key, StoredTypes.MOST_WORDS));
   }
 
   Version finish(OpenUpload upload, SavedWork work, SkippedLines skipped) {

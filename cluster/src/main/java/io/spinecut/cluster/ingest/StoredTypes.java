@@ -6,15 +6,19 @@ import io.spinecut.tree.Description;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringForms;
 import io.spinecut.tree.StringKind;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -24,36 +28,66 @@ import java.util.stream.Stream;
  *
  * @param isAtRoot whether the table is the document's root, and not an array below it
  * @param members runs a query for the types under each key of the table's rows
+ * @param strings runs a query for up to {@link #MOST_WORDS} distinct strings under a key
  */
 record StoredTypes(
-    Manifest manifest, boolean isAtRoot, Supplier<Map<String, Set<JsonType>>> members) {
+    Manifest manifest,
+    boolean isAtRoot,
+    Supplier<Map<String, Set<JsonType>>> members,
+    Function<String, List<String>> strings) {
+  /** A column with so many spellings of a missing value is taken to be mixed. */
+  static final int MOST_WORDS = 100;
+
   private static final Set<JsonType> CONTAINERS = Set.of(JsonType.OBJECT, JsonType.ARRAY);
   private static final Set<String> WRAPPERS = Set.of("json", "_");
 
-  /** It reads the document only if the census leaves out names, or counts other members too. */
+  /**
+   * It reads the document only if the census leaves out names, counts other members too, or shows
+   * strings among numbers.
+   */
   Map<String, ColumnType> exact() {
     Description census = manifest.description();
     boolean isFlat =
         census.names().stream()
             .allMatch(
                 it -> WRAPPERS.contains(it.name()) || Collections.disjoint(it.types(), CONTAINERS));
-    return isAtRoot && isFlat && census.unlisted() == 0
-        ? listed(manifest)
-        : of(manifest, members.get());
+    Map<String, Set<JsonType>> found =
+        isAtRoot && isFlat && census.unlisted() == 0 ? inCensus(manifest) : members.get();
+    return of(manifest, found, name -> areAllMissingWords(strings.apply(name)));
+  }
+
+  private static boolean areAllMissingWords(List<String> strings) {
+    return strings.size() < MOST_WORDS && strings.stream().allMatch(StoredTypes::isMissingWord);
+  }
+
+  private static boolean isMissingWord(String string) {
+    String word = string.strip();
+    return word.isEmpty()
+        || switch (StringKind.of(StringKind.formOf(Slice.of(word)))) {
+          // The kind also has what may be a network address.
+          case PLACEHOLDER -> !Character.isDigit(word.charAt(0));
+          case INFINITY -> true;
+          default -> false;
+        };
   }
 
   /** By the census alone, which knows a name but not where it stands. */
   static Map<String, ColumnType> listed(Manifest manifest) {
+    return of(manifest, inCensus(manifest), _ -> true);
+  }
+
+  private static Map<String, Set<JsonType>> inCensus(Manifest manifest) {
     Map<String, Set<JsonType>> found = new TreeMap<>();
     for (Description.Name name : manifest.description().names()) {
       if (name.kind() == NodeKind.ELEMENT && name.complete()) {
         found.put(name.name(), name.types());
       }
     }
-    return of(manifest, found);
+    return found;
   }
 
-  private static Map<String, ColumnType> of(Manifest manifest, Map<String, Set<JsonType>> found) {
+  private static Map<String, ColumnType> of(
+      Manifest manifest, Map<String, Set<JsonType>> found, Predicate<String> hasOnlyMissingWords) {
     Map<String, ColumnType> columns = new TreeMap<>();
     found.forEach((name, all) -> {
       Set<ColumnType> types = EnumSet.allOf(ColumnType.class);
@@ -63,7 +97,10 @@ record StoredTypes(
           && cells.hasNumbers()) {
         if (cells.hasText()) {
           types = Set.of(ColumnType.STRING);
-        } else if (types.size() > 1 && !hasOtherStrings(manifest, name)) {
+        } else if (types.size() > 1
+            && types.contains(ColumnType.STRING)
+            && !hasOtherStrings(manifest, name)
+            && hasOnlyMissingWords.test(name)) {
           types.remove(ColumnType.STRING);
         }
       }

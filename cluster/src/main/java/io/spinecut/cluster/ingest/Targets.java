@@ -2,6 +2,7 @@ package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.JsonType;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -18,4 +19,7 @@ public interface Targets {
 
   /** The JSON types under each key of the objects in the array that the query selects. */
   Map<String, Set<JsonType>> memberTypes(String user, Version version, String query);
+
+  /** Some of the distinct strings under one such key: all of them, if there are no more. */
+  List<String> memberStrings(String user, Version version, String query, String key, int most);
 }

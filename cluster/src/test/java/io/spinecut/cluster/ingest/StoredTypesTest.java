@@ -12,6 +12,7 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.CsvColumns.Content;
 import io.spinecut.tree.spine.Manifest;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,13 +30,13 @@ class StoredTypesTest {
 
   @Test
   void nullsAndMixedValuesFixNoType() {
-    assertThat(withoutQueries(manifest).exact()).isEqualTo(Map.of("ok", BOOLEAN));
+    assertThat(withStrings(manifest).exact()).isEqualTo(Map.of("ok", BOOLEAN));
   }
 
   @Test
   void aTableFromBeforeOneTypeAColumnHasTheTypesThatItWasReadWith() {
     var columns = Map.of("id", new Content(true, true), "price", new Content(false, true));
-    StoredTypes older = withoutQueries(manifest.with(new CsvColumns(columns)));
+    StoredTypes older = withStrings(manifest.with(new CsvColumns(columns)), "N/A");
     assertThat(older.exact()).isEqualTo(Map.of("id", STRING, "price", NUMBER, "ok", BOOLEAN));
     older.requireAlike(Map.of("id", STRING, "price", NUMBER, "note", NUMBER));
     assertThatThrownBy(() -> older.requireAlike(Map.of("id", NUMBER)))
@@ -47,6 +48,10 @@ class StoredTypesTest {
     "EU, false",
     "a b, false",
     "2024-01-31, false",
+    "044, false",
+    "12:30, false",
+    "$5, false",
+    "false, false",
     "N/A, true",
     "inf, true",
     "' ', true"
@@ -55,7 +60,7 @@ class StoredTypesTest {
     String rows = "{\"k\":\"%s\"}\n{\"k\":\"NA\"}\n{\"k\":44}".formatted(text);
     Manifest mixed = LocalIngest.inMemory(rows, IngestOptions.of(Format.JSONL)).manifest();
     var columns = new CsvColumns(Map.of("k", new Content(false, true)));
-    assertThat(withoutQueries(mixed.with(columns)).exact())
+    assertThat(withStrings(mixed.with(columns), text, "NA").exact())
         .isEqualTo(isFixed ? Map.of("k", NUMBER) : Map.of());
   }
 
@@ -64,15 +69,16 @@ class StoredTypesTest {
     String rows = "{\"k\":true}\n{\"k\":\"NA\"}\n{\"k\":false}";
     Manifest mixed = LocalIngest.inMemory(rows, IngestOptions.of(Format.JSONL)).manifest();
     var columns = new CsvColumns(Map.of("k", new Content(false, true)));
-    assertThat(withoutQueries(mixed.with(columns)).exact()).isEqualTo(Map.of("k", BOOLEAN));
+    assertThat(withStrings(mixed.with(columns), "NA").exact()).isEqualTo(Map.of("k", BOOLEAN));
   }
 
-  private static StoredTypes withoutQueries(Manifest flat) {
+  private static StoredTypes withStrings(Manifest flat, String... strings) {
     return new StoredTypes(
         flat,
         true,
         () -> {
           throw new AssertionError("the census of a flat table is enough");
-        });
+        },
+        _ -> List.of(strings));
   }
 }

@@ -60,6 +60,17 @@ class ClusterAppendTest {
   }
 
   @Test
+  void aMissingWordIsNullOnlyAmongNumbersThatHaveNoOtherStrings() {
+    String append = "/v1/documents/mixed/append?format=";
+    admin.send("PUT", "/v1/documents/mixed?format=csv", "a:b c,x\n44,1\n45,inf\n").expect(201);
+    admin.send("POST", append + "jsonl", "{\"a:b c\":\"044\",\"x\":2}\n").expect(201);
+    admin.send("POST", append + "csv", "a:b c,x\nNA,NA\nEU,3\n").expect(201);
+    assertThat(content("mixed")).contains("{\"a:b c\":\"NA\",\"x\":null}");
+    assertThat(admin.send("POST", append + "csv", "a:b c,x\nEU,word\n").refusal(400))
+        .isEqualTo("COLUMN_TYPE");
+  }
+
+  @Test
   void aQueryReadsSeveralDocumentsAndVersionsThatShareChunks() {
     admin.ingest("month-1", RECORDS);
     admin.ingest("month-2", "<r><a w='2'>y</a></r>");

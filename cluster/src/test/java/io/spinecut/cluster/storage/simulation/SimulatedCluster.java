@@ -338,6 +338,12 @@ public final class SimulatedCluster implements AutoCloseable {
                 }
 
                 @Override
+                public List<String> memberStrings(
+                    String user, Version version, String query, String key, int most) {
+                  return List.of();
+                }
+
+                @Override
                 public Map<String, Set<JsonType>> memberTypes(
                     String user, Version version, String query) {
                   return Map.of();
