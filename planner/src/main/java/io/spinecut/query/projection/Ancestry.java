@@ -51,9 +51,11 @@ public final class Ancestry {
       return null;
     }
     List<Expr> paths = predicates(steps.get(at)).stream().map(Paths::normalized).toList();
-    return paths.stream().allMatch(it -> canCarry(Paths.steps(it)))
-        ? new Ancestry(steps, at, paths)
-        : null;
+    if (!paths.stream().allMatch(it -> canCarry(Paths.steps(it)))) {
+      return null;
+    }
+    var ancestry = new Ancestry(steps, at, paths);
+    return ancestry.hasDistinctNames() ? ancestry : null;
   }
 
   /** The only step before the last that has predicates, or else -1. */
@@ -177,10 +179,32 @@ public final class Ancestry {
     for (Expr path : paths) {
       List<Expr> steps = Paths.steps(path);
       Column copy = Column.of((Expr.Step) steps.getLast(), Column.Kind.REPEATED);
-      var column = new Column(PREFIX + all.size(), Column.Kind.PARTIAL, List.of(copy));
+      var column = new Column(nameOf(path), Column.Kind.PARTIAL, List.of(copy));
       all.add(new Carried(Spelling.of(path), descends(steps), column));
     }
     return all;
+  }
+
+  /** It doesn't depend on the other paths, so a projection that has more serves the same query. */
+  private static String nameOf(Expr path) {
+    return PREFIX + Definition.digestOf(Spelling.of(path));
+  }
+
+  /** Whether no two paths' columns have one name. */
+  private boolean hasDistinctNames() {
+    return paths.stream().map(Ancestry::nameOf).distinct().count() == paths.size();
+  }
+
+  boolean includes(Ancestry other) {
+    return Paths.areSame(bareRows(), other.bareRows())
+        && toAncestors.size() == other.toAncestors.size()
+        && carried().containsAll(other.carried());
+  }
+
+  /** With the paths of both, which have the same ancestors and rows. */
+  Ancestry plus(Ancestry other) {
+    return new Ancestry(
+        Paths.both(toAncestors, toRows), toAncestors.size() - 1, Paths.both(paths, other.paths));
   }
 
   public List<Column> columns() {

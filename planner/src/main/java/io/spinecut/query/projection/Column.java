@@ -3,6 +3,7 @@ package io.spinecut.query.projection;
 import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.NodeTest;
+import io.spinecut.query.logical.Program;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.NodeKind;
 import java.io.DataInput;
@@ -42,6 +43,17 @@ public record Column(String name, Kind kind, List<Column> members) {
     return new Column(
         name.equals("_") ? "item" : name,
         last.axis() == Axis.ATTRIBUTE ? Kind.ATTRIBUTE : ofMembers);
+  }
+
+  /** One for each name in a query, as if each were narrow. */
+  static List<Column> forNamesIn(Program query) {
+    return query.namedSteps().stream()
+        .map(it ->
+            new Column(
+                String.valueOf(it.test().name()),
+                it.axis() == Axis.ATTRIBUTE ? Kind.ATTRIBUTE : Kind.REPEATED))
+        .filter(it -> isPlainName(it.name()))
+        .toList();
   }
 
   /** The step that leads to it. */

@@ -65,26 +65,33 @@ final class Coverage {
    * @param columns what its rows or parts have
    * @param ofSeveralRows whether it can have items from more than one row
    * @param part whose rows its items are, if they are rows
+   * @param place where in a row they lie, if a path of names leads there
    */
-  record Shape(Items items, List<Column> columns, boolean ofSeveralRows, @Nullable Part part) {
-    static final Shape DOCUMENT = new Shape(Items.DOCUMENT, List.of(), false);
-    static final Shape VALUES = new Shape(Items.VALUES, List.of(), false);
+  record Shape(
+      Items items,
+      List<Column> columns,
+      boolean ofSeveralRows,
+      @Nullable Part part,
+      ColumnUses.@Nullable Place place) {
+    static final Shape DOCUMENT = new Shape(Items.DOCUMENT, List.of(), null);
+    static final Shape VALUES = new Shape(Items.VALUES, List.of(), null);
 
-    Shape(Items items, List<Column> columns, boolean ofSeveralRows) {
-      this(items, columns, ofSeveralRows, null);
+    Shape(Items items, List<Column> columns, ColumnUses.@Nullable Place place) {
+      this(items, columns, false, null, place);
     }
 
-    static Shape rowsOf(Part part) {
-      return new Shape(
-          part.side().isScalar() ? Items.COPIES : Items.ROWS, part.columns(), true, part);
+    static Shape rowsOf(Part part, List<Column> columns, ColumnUses uses) {
+      return part.side().isScalar()
+          ? new Shape(Items.COPIES, columns, true, part, null)
+          : new Shape(Items.ROWS, columns, true, part, uses.row());
     }
 
     Shape one() {
-      return new Shape(items, columns, false, part);
+      return new Shape(items, columns, false, part, place);
     }
 
     Shape several() {
-      return new Shape(items, columns, true, part);
+      return new Shape(items, columns, true, part, place);
     }
 
     Shape from(Shape start) {
@@ -146,10 +153,11 @@ final class Coverage {
   }
 
   /** The columns, by identity, that a row's key is computed from, if it is covered. */
-  static Optional<Set<Column>> columnsOf(Part part) {
+  static Optional<Set<Column>> columnsOf(Part part, ColumnUses uses) {
     Coverage coverage = new Coverage((_, _) -> null);
     try {
-      var _ = coverage.values(part.side().key(), new Scope(Shape.rowsOf(part).one(), Map.of()));
+      Shape row = Shape.rowsOf(part, part.columns(), uses).one();
+      var _ = coverage.values(part.side().key(), new Scope(row, Map.of()));
       return Optional.of(coverage.used).filter(it -> part.side().isScalar() || !it.isEmpty());
     } catch (NotCovered _) {
       return Optional.empty();
@@ -180,9 +188,15 @@ final class Coverage {
 
   /** One whose items' values are taken. */
   Shape values(Expr expr, Scope scope) {
-    Shape shape = of(expr, scope);
+    return Shape.VALUES.from(whole(of(expr, scope)));
+  }
+
+  private static Shape whole(Shape shape) {
     require(shape.items == Items.VALUES || shape.items == Items.COPIES);
-    return Shape.VALUES.from(shape);
+    if (shape.place != null) {
+      shape.place.needWhole();
+    }
+    return shape;
   }
 
   /** A row may be a scalar, which its copy is not. */
@@ -243,14 +257,15 @@ final class Coverage {
   }
 
   private Shape step(Expr.Step step, Scope scope) {
+    ColumnUses.Place place = scope.item.place == null ? null : scope.item.place.after(step);
     Shape reached =
         switch (scope.item.items) {
-          case ROWS, PARTS -> column(step, scope.item.columns);
+          case ROWS, PARTS -> column(step, scope.item.columns, place);
           case COPIES -> {
             require(
                 Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT, Axis.DESCENDANT_OR_SELF)
                     .contains(step.axis()));
-            yield new Shape(Items.COPIES, List.of(), false);
+            yield new Shape(Items.COPIES, List.of(), place);
           }
           case DOCUMENT, VALUES -> throw new NotCovered();
         };
@@ -258,7 +273,7 @@ final class Coverage {
     return reached;
   }
 
-  private Shape column(Expr.Step step, List<Column> columns) {
+  private Shape column(Expr.Step step, List<Column> columns, ColumnUses.@Nullable Place place) {
     boolean isAttribute = step.axis() == Axis.ATTRIBUTE;
     require(isAttribute || step.axis() == Axis.CHILD);
     require(step.test().kind() == (isAttribute ? NodeKind.ATTRIBUTE : NodeKind.ELEMENT));
@@ -270,7 +285,7 @@ final class Coverage {
             .orElseThrow(NotCovered::new);
     used.add(column);
     Items items = column.kind() == Column.Kind.PARTIAL ? Items.PARTS : Items.COPIES;
-    return new Shape(items, column.members(), false);
+    return new Shape(items, column.members(), place);
   }
 
   /**
@@ -313,7 +328,7 @@ final class Coverage {
     variables.replaceAll((_, it) -> it.items == Items.VALUES && !loopsOverRows ? it : it.several());
     for (String key : keys) {
       Shape value = scope.variables.getOrDefault(key, Shape.DOCUMENT);
-      require(!value.ofSeveralRows && (value.items == Items.VALUES || value.items == Items.COPIES));
+      require(!whole(value).ofSeveralRows);
       variables.put(key, Shape.VALUES);
     }
     return new Scope(scope.item, variables, false);
@@ -337,9 +352,8 @@ final class Coverage {
         read.forEach(it -> values(it, scope));
       }
       case String _ when OF_SEQUENCES.contains(name) && !arguments.isEmpty() -> {
-        Shape first = of(arguments.getFirst(), scope);
+        Shape first = whole(of(arguments.getFirst(), scope));
         boolean givesValues = name.matches("data|distinct-values|tokenize|string-join");
-        require(first.items == Items.VALUES || first.items == Items.COPIES);
         require(!first.ofSeveralRows || name.equals("data"));
         arguments.stream().skip(1).forEach(it -> values(it, scope));
         return givesValues ? Shape.VALUES.from(first) : first;

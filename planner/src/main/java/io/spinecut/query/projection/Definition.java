@@ -8,6 +8,7 @@ import io.spinecut.query.syntax.Parser;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -16,7 +17,8 @@ import java.util.stream.Stream;
 
 /** Which rows a projection has, and by which key. It names no version. */
 public final class Definition {
-  private static final int MOST_CHARACTERS = 250;
+  private static final int MOST_CHARACTERS = 1_000;
+  private static final int MOST_NAMED = 24;
   private static final int ID_DIGITS = 8;
 
   private final String rowsText;
@@ -40,8 +42,11 @@ public final class Definition {
     sides =
         IntStream.range(0, paths.size())
             .mapToObj(at -> new Side(paths.get(at), keys.get(at)))
-            .sorted(Comparator.comparing(it -> Spelling.of(it.rows()) + " " + it.keyText()))
+            .sorted(Comparator.comparing(Side::family).thenComparing(Side::definedRows))
             .toList();
+    if (sides.stream().anyMatch(it -> it.named() != null && it.named().size() > MOST_NAMED)) {
+      throw refusal("a side names at most " + MOST_NAMED + " columns");
+    }
     if (sides.size() == 2) {
       requireJoin(sides.getFirst(), sides.getLast());
     }
@@ -49,12 +54,12 @@ public final class Definition {
 
   static Definition of(List<Side> sides) {
     return new Definition(
-        sides.stream().map(it -> Spelling.of(it.rows())).collect(Collectors.joining(", ")),
+        sides.stream().map(Side::definedRows).collect(Collectors.joining(", ")),
         sides.stream().map(Side::keyText).collect(Collectors.joining(", ")));
   }
 
   private static void requireJoin(Side one, Side other) {
-    if (one.identity().equals(other.identity())) {
+    if (one.family().equals(other.family())) {
       throw refusal("both sides are the same, so give only one");
     }
     if (one.keyKind() != other.keyKind() || one.keyKind() == Side.KeyKind.NUMBER) {
@@ -93,8 +98,40 @@ public final class Definition {
 
   /** The same for all spellings that differ only in spaces, brackets and abbreviations. */
   public String id() {
-    String all = sides.stream().map(Side::identity).collect(Collectors.joining());
-    return UUID.nameUUIDFromBytes(all.getBytes(UTF_8)).toString().substring(0, ID_DIGITS);
+    return digestOf(sides.stream().map(Side::identity).collect(Collectors.joining()));
+  }
+
+  static String digestOf(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString().substring(0, ID_DIGITS);
+  }
+
+  /** Whether the two differ only in their columns, and in what those take from an ancestor. */
+  public boolean isLike(Definition other) {
+    return sides.stream()
+        .map(Side::family)
+        .toList()
+        .equals(other.sides.stream().map(Side::family).toList());
+  }
+
+  /** The one that has the columns of both, if they are alike and that isn't too many. */
+  public Optional<Definition> plus(Definition other) {
+    if (!isLike(other)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          of(
+              IntStream.range(0, sides.size())
+                  .mapToObj(at -> sides.get(at).plus(other.sides.get(at)))
+                  .toList()));
+    } catch (SpinecutException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Whether it has all that another has. */
+  public boolean includes(Definition other) {
+    return plus(other).filter(it -> it.id().equals(id())).isPresent();
   }
 
   /** The names of the columns that its keys may be computed from. */

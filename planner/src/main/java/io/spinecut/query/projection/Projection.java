@@ -45,6 +45,7 @@ public record Projection(
   /**
    * What it has of one side.
    *
+   * @param columns those of its rows and of its key
    * @param mostRows how many rows have the commonest key
    */
   public record Part(Side side, List<Column> columns, long mostRows) {
@@ -52,13 +53,23 @@ public record Projection(
       return mostRows <= 1;
     }
 
+    /** Those that each row has. The key's are only in the group, unless they are named. */
+    public List<Column> rowColumns() {
+      return side.named() instanceof ColumnPaths named
+          ? side.withAncestry(named.among(columns))
+          : columns;
+    }
+
     /** Throws {@code BAD_PROJECTION} unless the key can be computed from the columns. */
     public List<Column> keyColumns() {
-      return Coverage.columnsOf(this)
+      return Coverage.columnsOf(this, new ColumnUses())
           .map(used -> side.isScalar() ? List.of(side.ownColumn()) : only(columns, used))
-          .orElseThrow(() ->
-              Definition.refusal(
-                  "the key must be computed from short attributes or members that the rows have"));
+          .orElseThrow(Part::badKey);
+    }
+
+    static RuntimeException badKey() {
+      return Definition.refusal(
+          "the key must be computed from short attributes or members that the rows have");
     }
 
     private static List<Column> only(List<Column> columns, Set<Column> used) {

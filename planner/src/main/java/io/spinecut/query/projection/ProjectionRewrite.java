@@ -60,6 +60,11 @@ public final class ProjectionRewrite {
    */
   private final List<Expr> guards = new ArrayList<>();
 
+  private final IdentityHashMap<Side, ColumnUses> uses = new IdentityHashMap<>();
+
+  /** Counts of the projection's own keys, which read no row's copy of them. */
+  private final Set<Expr> keyCounts = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private boolean usesKey;
 
   private ProjectionRewrite(Projection projection, List<Part> parts, int at) {
@@ -70,6 +75,13 @@ public final class ProjectionRewrite {
 
   /** Empty unless the query uses the key, and the projection has all that it reads. */
   public static Optional<Program> apply(Program query, Projection projection) {
+    return of(query, projection).map(Rewritten::query);
+  }
+
+  /** A query on a projection, and its sides with just the columns that are read. */
+  record Rewritten(Program query, List<Side> narrowed) {}
+
+  static Optional<Rewritten> of(Program query, Projection projection) {
     Expr body = Inlining.bodyOf(query);
     if (Ancestry.isRead(body) || hasUnseenSort(body)) {
       return Optional.empty();
@@ -97,16 +109,29 @@ public final class ProjectionRewrite {
         + Exprs.operands(expr).stream().mapToLong(ProjectionRewrite::sorts).sum();
   }
 
-  private static Optional<Program> attempt(Expr body, Projection projection, List<Part> parts) {
+  private static Optional<Rewritten> attempt(Expr body, Projection projection, List<Part> parts) {
     var rewrite = new ProjectionRewrite(projection, parts, body.position());
     try {
       var _ = rewrite.coverage.shown(body, new Scope(Shape.DOCUMENT, Map.of()));
     } catch (Coverage.NotCovered _) {
       return Optional.empty();
     }
-    return rewrite.usesKey
-        ? Optional.of(new Program(List.of(), rewrite.replaced(body)))
-        : Optional.empty();
+    if (!rewrite.usesKey) {
+      return Optional.empty();
+    }
+    List<Side> narrowed =
+        projection.parts().stream()
+            .map(it -> it.side().naming(rewrite.usesOf(it).paths()))
+            .toList();
+    return Optional.of(new Rewritten(new Program(List.of(), rewrite.replaced(body)), narrowed));
+  }
+
+  private ColumnUses usesOf(Part part) {
+    return uses.computeIfAbsent(part.side(), _ -> new ColumnUses());
+  }
+
+  private Shape rowsOf(Part part) {
+    return Shape.rowsOf(part, part.rowColumns(), usesOf(part));
   }
 
   private Expr replaced(Expr expr) {
@@ -116,6 +141,9 @@ public final class ProjectionRewrite {
   }
 
   private @Nullable Shape read(Expr expr, Scope scope) {
+    if (keyCounts.contains(expr)) {
+      return Shape.VALUES;
+    }
     if (expr instanceof Expr.Comparison test) {
       return semiJoin(test, scope);
     }
@@ -156,9 +184,9 @@ public final class ProjectionRewrite {
   }
 
   private void check(List<Expr> filters, Part part, Scope scope) {
-    Shape stored = new Shape(Coverage.Items.ROWS, part.columns(), false);
+    Shape stored = new Shape(Coverage.Items.ROWS, part.columns(), null);
     filters.forEach(
-        it -> coverage.condition(it, scope.at(Ancestry.isRead(it) ? stored : Shape.rowsOf(part))));
+        it -> coverage.condition(it, scope.at(Ancestry.isRead(it) ? stored : rowsOf(part))));
   }
 
   /** The steps from the document to what each group has of a side. */
@@ -170,7 +198,7 @@ public final class ProjectionRewrite {
     check(scan.filters(), part, scope);
     replacements.put(
         expr, () -> Paths.joined(Paths.both(toParts(part), routes.toRows(part, scan.filters()))));
-    return Shape.rowsOf(part);
+    return rowsOf(part);
   }
 
   private @Nullable Shape groups(Expr.Flwor flwor, Aggregate aggregate, Part part, Scope outer) {
@@ -188,7 +216,7 @@ public final class ProjectionRewrite {
       return null;
     }
     check(aggregate.keys().scan().filters(), part, outer);
-    Shape rows = Shape.rowsOf(part);
+    Shape rows = rowsOf(part);
     Scope scope = outer.with(aggregate.variable(), Shape.VALUES).inLoop();
     for (Map.Entry<String, Expr> it : aggregate.values().entrySet()) {
       Shape value = coverage.bound(it.getKey(), it.getValue(), outer.at(rows));
@@ -251,15 +279,16 @@ public final class ProjectionRewrite {
     }
     check(scan.filters(), part, outer);
     Expr second = aggregate.keys().key();
-    var _ = coverage.values(second, outer.at(Shape.rowsOf(part)));
+    var _ = coverage.values(second, outer.at(rowsOf(part)));
     Coverage.require(!coverage.mayBeTime(second));
     Expr total = Paths.call("sum", new Expr.Variable(flwor.position(), ROWS));
+    keyCounts.addAll(counts.keySet());
     counts.keySet().forEach(it -> replacements.put(it, () -> total));
     usesKey = true;
     replacements.put(flwor, () -> overSecondKeys(flwor, aggregate, part));
     Scope scope = outer.with(aggregate.variable(), Shape.VALUES).inLoop();
     for (Map.Entry<String, Expr> it : aggregate.values().entrySet()) {
-      Shape rows = Shape.rowsOf(part);
+      Shape rows = rowsOf(part);
       scope = scope.with(it.getKey(), coverage.of(it.getValue(), outer.at(rows)).several());
     }
     return coverage.flwor(aggregate.rest(), flwor.result(), scope, false);
@@ -367,7 +396,7 @@ public final class ProjectionRewrite {
       return null;
     }
     replacements.put(expr, () -> path);
-    return part.isUnique() ? Shape.rowsOf(part).one() : Shape.rowsOf(part);
+    return part.isUnique() ? rowsOf(part).one() : rowsOf(part);
   }
 
   /** Any other equality with a path from the root would need an exchange on the projection too. */

@@ -3,6 +3,7 @@ package io.spinecut.query.projection;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.PlanWriter;
+import io.spinecut.query.logical.Program;
 import io.spinecut.tree.NodeKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class Side {
   private final @Nullable Ancestry ancestry;
   private final Expr key;
   private final KeyKind keyKind;
+  private final @Nullable ColumnPaths named;
 
   /**
    * Throws {@code BAD_PROJECTION}.
@@ -41,18 +43,38 @@ public final class Side {
    * @param key starts at a row
    */
   Side(Expr rows, Expr key) {
-    ancestry = Ancestry.of(Paths.steps(rows));
-    this.rows = ancestry == null ? rows : ancestry.rows();
-    bareRows = ancestry == null ? rows : ancestry.bareRows();
+    List<Expr> steps = Paths.steps(rows);
+    if (!(steps.getLast() instanceof Expr.Step last)) {
+      throw badRows();
+    }
+    Expr path = Paths.joined(Paths.unfiltered(steps));
+    ancestry = Ancestry.of(Paths.steps(path));
+    this.rows = ancestry == null ? path : ancestry.rows();
+    bareRows = ancestry == null ? path : ancestry.bareRows();
     this.key = Paths.normalized(key);
     keyKind = kindOf(Paths.steps(this.key).getLast());
-    if (!isPathOfNames(Paths.steps(bareRows))) {
-      throw Definition.refusal(
-          "the rows are a path from the root, such as //post. Only one earlier step has predicates, which name what they take along from there: //thread[@lang]//post");
+    ColumnPaths columns = ColumnPaths.of(last.predicates());
+    if (columns == null || !isPathOfNames(Paths.steps(bareRows))) {
+      throw badRows();
     }
+    named = last.predicates().isEmpty() || Paths.readsOwnValue(this.key) ? null : columns;
     if (Exprs.contains(this.key, it -> it instanceof Expr.Variable)) {
       throw Definition.refusal("the key has no variables");
     }
+  }
+
+  private Side(Side like, @Nullable Ancestry ancestry, @Nullable ColumnPaths named) {
+    this.ancestry = ancestry;
+    this.named = like.isScalar() ? null : named;
+    rows = ancestry == null ? like.rows : ancestry.rows();
+    bareRows = like.bareRows;
+    key = like.key;
+    keyKind = like.keyKind;
+  }
+
+  private static RuntimeException badRows() {
+    return Definition.refusal(
+        "the rows are a path from the root, such as //post. Predicates only name columns, of the rows and of one earlier step: //thread[@lang]//post[score]");
   }
 
   private static KeyKind kindOf(Expr last) {
@@ -110,20 +132,51 @@ public final class Side {
     return ancestry == null ? own : Paths.both(own, ancestry.columns());
   }
 
-  public boolean hasRowsOf(Side other) {
-    return hasRows(other.rows);
+  /** The columns that its rows are to have, or null for all the narrow ones. */
+  public @Nullable ColumnPaths named() {
+    return named;
   }
 
-  Expr rows() {
-    return rows;
+  /** Those that its key is computed from. Throws {@code BAD_PROJECTION} if it needs more. */
+  public ColumnPaths keyPaths() {
+    var uses = new ColumnUses();
+    var any = new Projection.Part(this, Column.forNamesIn(new Program(List.of(), key)), 0);
+    if (Coverage.columnsOf(any, uses).isEmpty()) {
+      throw Projection.Part.badKey();
+    }
+    return uses.paths();
+  }
+
+  Side naming(ColumnPaths columns) {
+    return new Side(this, ancestry, columns);
+  }
+
+  /** With the columns of both, which are of one {@link #family}. */
+  Side plus(Side other) {
+    return new Side(
+        this,
+        ancestry == null || other.ancestry == null ? null : ancestry.plus(other.ancestry),
+        named == null || other.named == null ? null : named.plus(other.named));
+  }
+
+  public boolean hasRowsOf(Side other) {
+    return Paths.areSame(other.rows, rows);
+  }
+
+  /** As a definition has them. */
+  String definedRows() {
+    return Spelling.of(rows) + (named == null ? "" : named);
   }
 
   Expr key() {
     return key;
   }
 
+  /** Whether a query's path has its rows, and reads no more of an ancestor than they take along. */
   boolean hasRows(Expr path) {
-    return Paths.areSame(path, rows);
+    return ancestry == null
+        ? Paths.areSame(path, rows)
+        : Ancestry.of(Paths.steps(path)) instanceof Ancestry other && ancestry.includes(other);
   }
 
   /** Whether a query's expression, which starts at a row, is the key. */
@@ -133,6 +186,12 @@ public final class Side {
 
   /** The same for all spellings that differ only in spaces, brackets and abbreviations. */
   String identity() {
-    return PlanWriter.key(rows) + PlanWriter.key(key);
+    return PlanWriter.key(rows) + PlanWriter.key(key) + (named == null ? "" : named);
+  }
+
+  /** The same for sides that differ only in their columns, and in what they take along. */
+  String family() {
+    return String.join(
+        " ", rowsText(), keyText(), ancestry == null ? "" : ancestry.ancestorsText());
   }
 }

@@ -33,7 +33,8 @@ public final class Wishes {
   private Wishes() {}
 
   /**
-   * Alternatives, the best first. It takes every column to be narrow, and every key to be unique.
+   * Alternatives, the best first, each with just the columns that the query reads. It takes every
+   * column to be narrow, and every key to be unique.
    *
    * @param isPlannable says whether the engine accepts a rewritten query
    */
@@ -53,22 +54,24 @@ public final class Wishes {
       Stream<List<Side>> candidates, Program query, Predicate<Program> isPlannable) {
     return candidates
         .flatMap(sides -> imagined(sides, query))
-        .filter(it -> ProjectionRewrite.apply(query, it).filter(isPlannable).isPresent())
-        .map(Projection::definition)
+        .flatMap(it -> ProjectionRewrite.of(query, it).stream())
+        .filter(it -> isPlannable.test(it.query()))
+        .flatMap(it -> defined(it.narrowed()))
         .limit(MOST_WISHES)
         .toList();
   }
 
+  private static Stream<Definition> defined(List<Side> sides) {
+    try {
+      return Stream.of(Definition.of(sides));
+    } catch (SpinecutException _) {
+      return Stream.empty();
+    }
+  }
+
   /** The projection that has a column for each name in the query, if the sides can have one. */
   static Stream<Projection> imagined(List<Side> sides, Program query) {
-    List<Column> columns =
-        query.namedSteps().stream()
-            .map(it ->
-                new Column(
-                    String.valueOf(it.test().name()),
-                    it.axis() == Axis.ATTRIBUTE ? Column.Kind.ATTRIBUTE : Column.Kind.REPEATED))
-            .filter(it -> Column.isPlainName(it.name()))
-            .toList();
+    List<Column> columns = Column.forNamesIn(query);
     try {
       Definition definition = Definition.of(sides);
       List<Part> parts =
@@ -184,7 +187,7 @@ public final class Wishes {
     try {
       var side = new Side(keys.scan().rows(), keys.key());
       if (!isPlainlySeveral(Paths.steps(keys.key()))) {
-        sides.putIfAbsent(side.identity(), side);
+        sides.merge(side.family(), side, Side::plus);
       }
     } catch (SpinecutException _) {
       // No projection can have it.

@@ -43,17 +43,20 @@ class PlansTest {
       quoteCharacter = '"',
       textBlock =
           """
-          for $p in //p[n > 1] group by $k := $p/@u return $k ~ //p ~ @u
-          count(distinct-values(/json/_[n > 1]/o/u)) ~ /json/_ ~ o/u
-          count(distinct-values(/all/p/@u)) ~ /all/p ~ @u
+          for $p in //p[n > 1] group by $k := $p/@u return $k ~ //p[n] ~ @u
+          count(distinct-values(/json/_[n > 1]/o/u)) ~ /json/_[n] ~ o/u
+          count(distinct-values(/all/p/@u)) ~ /all/p[.] ~ @u
           for $t in //tags/_ group by $k := lower-case($t) return $k ~ //tags/_ ~ lower-case(.)
-          count(//p[@u = //p[n > 1]/@u]) ~ //p ~ @u
-          count(//p[not(ref = //q/@id)]) ~ //p, //q ~ ref, @id
-          sum(for $q in //q return count(//p[ref = $q/@id])) ~ //q, //p ~ @id, ref
-          for $p in //t[@lang = 'en']//p group by $k := $p/@u return $k ~ //t[@lang]//p ~ @u
-          count(distinct-values(//t[z > 1 and .//b]/p/@u)) ~ //t[.//b][z]/p ~ @u
-          for $p in //p group by $d := $p/day return count(distinct-values($p/@u)) ~ //p ~ @u
-          for $p in //p group by $k := $p/@u return median($p/n) ~ //p ~ @u
+          count(//p[@u = //p[n > 1]/@u]) ~ //p[n] ~ @u
+          count(//p[not(ref = //q/@id)]) ~ //p[.], //q[.] ~ ref, @id
+          sum(for $q in //q return count(//p[ref = $q/@id])) ~ //p[.], //q[.] ~ ref, @id
+          for $p in //t[@lang = 'en']//p group by $k := $p/@u return $k ~ //t[@lang]//p[.] ~ @u
+          count(distinct-values(//t[z > 1 and .//b]/p/@u)) ~ //t[.//b][z]/p[.] ~ @u
+          for $p in //p group by $d := $p/day return count(distinct-values($p/@u)) ~ //p[day] ~ @u
+          for $p in //p group by $k := $p/@u return median($p/n) ~ //p[@u][n] ~ @u
+          count(distinct-values(//p[o][o/a/b > 1][l/_/c]/u)) ~ //p[l][o/a/b] ~ u
+          count(distinct-values(//p[o = 'a'][o/a]/u)) ~ //p[o] ~ u
+          count(//p[o/a][ref = //q[b]/@id]) ~ //p[o/a], //q[b] ~ ref, @id
           """)
   void aQueryWantsItsRowsByItsKey(String query, String rows, String key) {
     Definition first = wanted(query).getFirst();
@@ -81,6 +84,19 @@ class PlansTest {
           """)
   void othersWantNone(String query) {
     assertThat(wanted(query)).isEmpty();
+  }
+
+  @Test
+  void definitionsThatDifferOnlyInTheirColumnsAreMerged() {
+    var one = new Definition("//t[a]/p[x], //q[.]", "ref, @id");
+    var other = new Definition("//q[z], //t[.//b]/p[y/z]", "@id, ref");
+    Definition both = one.plus(other).orElseThrow();
+    assertThat(both.rowsText()).isEqualTo("//q[z], //t[.//b][a]/p[x][y/z]");
+    assertThat(List.of(both.includes(one), both.includes(other), one.includes(both)))
+        .containsExactly(true, true, false);
+    assertThat(one.plus(new Definition("//t[a]/p[x], //q[.]", "ref, @key"))).isEmpty();
+    String query = "count(//t[a = 1]/p[ref = //q/@id])";
+    assertThat(plan(query, imagined(both, query + "[x][y][z]"))).isPresent();
   }
 
   @Test

@@ -2,7 +2,9 @@ package io.spinecut.query.materialize;
 
 import io.spinecut.query.projection.Ancestry;
 import io.spinecut.query.projection.Column;
+import io.spinecut.query.projection.ColumnPaths;
 import io.spinecut.query.projection.Definition;
+import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.query.projection.Side;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
@@ -12,17 +14,23 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows' narrow columns: short attributes and members, and those inside an object or an
- * element that is too wide itself. It takes the key's first, and then the commonest.
+ * Finds how the columns that a definition names can be copied. If it names none, it finds the rows'
+ * narrow columns: short attributes and members, and those inside an object or an element that is
+ * too wide itself. It takes the key's first, and then the commonest.
  */
 final class ColumnChoice {
   /** The listing of the rows has to stay within the limits of one query. */
-  static final int MOST_COLUMNS = 48;
+  private static final int MOST_COLUMNS = 48;
 
   private static final int MOST_LEVELS = 4;
   private static final int MOST_MEAN_BYTES = 128;
   private static final int MOST_BYTES = 32 << 10;
-  private static final int MOST_CARRIED_BYTES = 2 << 10;
+
+  /** A named column may be wider, unless it is prose, which is as quickly read in the source. */
+  private static final int MOST_MEAN_NAMED_BYTES = 1 << 10;
+
+  private static final int MOST_MEAN_TEXT_BYTES = 256;
+  private static final int MOST_NAMED_BYTES = 256 << 10;
   private static final int BYTES_PER_NODE = 8;
 
   /** The attributes or members of one name, with their sizes in all and at most. */
@@ -40,15 +48,98 @@ final class ColumnChoice {
     this.namesInKey = namesInKey;
   }
 
-  static List<Column> of(
-      Side side, Set<String> namesInKey, int most, boolean isXml, Inquirer inquirer) {
-    var choice = new ColumnChoice(inquirer, isXml, namesInKey, most);
-    String rows = "(" + side.rowsText() + ")";
-    if (side.ancestry() instanceof Ancestry ancestry) {
-      choice.requireCarriable(rows, ancestry);
+  /** Those of each side. Throws {@code BAD_PROJECTION} if the version can't have them. */
+  static List<List<Column>> of(Definition definition, boolean isXml, Inquirer inquirer) {
+    Side first = definition.sides().getFirst();
+    Side last = definition.sides().getLast();
+    boolean areShared =
+        first.hasRowsOf(last)
+            && first.isScalar() == last.isScalar()
+            && first.named() == null
+            && last.named() == null;
+    List<List<Column>> all = new ArrayList<>();
+    for (Side side : definition.sides()) {
+      var choice =
+          new ColumnChoice(
+              inquirer, isXml, definition.namesInKey(), MOST_COLUMNS / (areShared ? 1 : 2));
+      all.add(areShared && !all.isEmpty() ? all.getFirst() : choice.of(side));
+      var _ = new Part(side, all.getLast(), 0).keyColumns();
     }
-    return side.withAncestry(
-        side.isScalar() ? choice.own(rows, side.ownColumn()) : choice.below(rows, 1));
+    return all;
+  }
+
+  private List<Column> of(Side side) {
+    String rows = "(" + side.rowsText() + ")";
+    if (!inquirer.holds("exists(%s)".formatted(rows))) {
+      throw Definition.refusal("the path selects no rows");
+    }
+    if (!isXml && inquirer.holds("exists(%s[json-type(.) = 'array'])".formatted(rows))) {
+      throw Definition.refusal("some rows are arrays: end the path with /_ for their items");
+    }
+    if (side.ancestry() instanceof Ancestry ancestry) {
+      requireCarriable(rows, ancestry);
+    }
+    if (side.named() instanceof ColumnPaths named) {
+      return side.withAncestry(named(rows, named.plus(side.keyPaths())));
+    }
+    return side.withAncestry(side.isScalar() ? own(rows, side.ownColumn()) : below(rows, 1));
+  }
+
+  private List<Column> named(String parents, ColumnPaths paths) {
+    return paths.firstSteps().stream().map(it -> named(parents, it, paths)).toList();
+  }
+
+  private Column named(String parents, String step, ColumnPaths paths) {
+    String members = parents + "/" + step;
+    if (step.startsWith("@")) {
+      if (!fits(parents, step, false, 1)) {
+        throw tooWide(step);
+      }
+      return new Column(step.substring(1), Column.Kind.ATTRIBUTE);
+    }
+    long repeats = inquirer.number("max((0, %s/count(%s)))".formatted(parents, step));
+    ColumnPaths inside = paths.below(step);
+    if (!paths.endsAt(step) && repeats <= 1 && areObjects(members)) {
+      return new Column(step, Column.Kind.PARTIAL, named(members, inside));
+    }
+    boolean hasChildren = inquirer.holds("exists(%s/*)".formatted(members));
+    if (!(hasChildren && nest(members)) && fits(parents, step, hasChildren, repeats)) {
+      return new Column(step, repeats > 1 ? Column.Kind.REPEATED : Column.Kind.WHOLE);
+    }
+    if (hasChildren && repeats <= 1 && areObjects(members)) {
+      return new Column(step, Column.Kind.PARTIAL, named(members, inside));
+    }
+    throw tooWide(step);
+  }
+
+  private static SpinecutException tooWide(String path) {
+    return Definition.refusal(path + " is too long to be copied to each row");
+  }
+
+  private boolean fits(String parents, String step, boolean hasChildren, long repeats) {
+    String bytes =
+        hasChildren
+            ? "string-length(string(.)) + %d * count(.//*)".formatted(BYTES_PER_NODE)
+            : "string-length(string(.))";
+    return repeats == 0
+        || !inquirer.holds(
+            "sum(%1$s/%2$s/(%3$s)) > %4$d * count(%1$s) or max(%1$s/sum(%2$s/(%3$s))) > %5$d"
+                .formatted(
+                    parents,
+                    step,
+                    bytes,
+                    hasChildren ? MOST_MEAN_NAMED_BYTES : MOST_MEAN_TEXT_BYTES,
+                    MOST_NAMED_BYTES));
+  }
+
+  private boolean areObjects(String members) {
+    return isXml
+        || !inquirer.holds(
+            "exists(%s[not(json-type(.) = ('', 'object', 'null'))])".formatted(members));
+  }
+
+  private boolean nest(String nodes) {
+    return inquirer.holds("count(outermost(%1$s)) < count(%1$s)".formatted(nodes));
   }
 
   private void requireCarriable(String rows, Ancestry ancestry) {
@@ -60,11 +151,14 @@ final class ColumnChoice {
     }
     for (Ancestry.Carried carried : ancestry.carried()) {
       left--;
+      String lengths =
+          "for $ancestor in outermost(%s) return string-length(%s)"
+              .formatted(ancestors, Listing.copies("$ancestor", carried, isXml));
       if (inquirer.holds(
-          "exists(for $ancestor in outermost(%s) where string-length(%s) > %d return 1)"
+          "max(%1$s) > %2$d or sum(%1$s * count($ancestor/%3$s)) > %4$d * count(%5$s)"
               .formatted(
-                  ancestors, Listing.copies("$ancestor", carried, isXml), MOST_CARRIED_BYTES))) {
-        throw Definition.refusal(carried.path() + " is too long to be copied to each row");
+                  lengths, MOST_BYTES, ancestry.toRowsText(), MOST_MEAN_NAMED_BYTES, rows))) {
+        throw tooWide(carried.path());
       }
     }
   }
@@ -146,18 +240,13 @@ final class ColumnChoice {
             ? 1
             : inquirer.number("max(%s/count(%s))".formatted(parents, candidate.name));
     boolean hasChildren = inquirer.holds("exists(%s/*)".formatted(members));
-    if (hasChildren
-        && inquirer.number("count(outermost(%s))".formatted(members)) < candidate.count) {
+    if (hasChildren && nest(members)) {
       return null;
     }
     if (isNarrow(candidate, owners, repeats)) {
       return take(candidate, repeats > 1 ? Column.Kind.REPEATED : Column.Kind.WHOLE);
     }
-    if (!hasChildren
-        || repeats > 1
-        || level == MOST_LEVELS
-        || inquirer.holds(
-            "exists(%s[not(json-type(.) = ('', 'object', 'null'))])".formatted(members))) {
+    if (!hasChildren || repeats > 1 || level == MOST_LEVELS || !areObjects(members)) {
       return null;
     }
     left--;

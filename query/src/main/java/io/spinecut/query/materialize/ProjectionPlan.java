@@ -34,7 +34,7 @@ public record ProjectionPlan(Projection projection, Query listing) {
       Declaring declaring,
       BiFunction<Query, Page, Answer> runner) {
     var inquirer = new Inquirer(runner);
-    List<List<Column>> columns = columns(definition, isXml, inquirer);
+    List<List<Column>> columns = ColumnChoice.of(definition, isXml, inquirer);
     var survey = new KeySurvey(definition, isXml, inquirer);
     boolean ofNumbers = survey.holdsNumbers();
     List<Part> parts = new ArrayList<>();
@@ -50,34 +50,5 @@ public record ProjectionPlan(Projection projection, Query listing) {
             ofNumbers && survey.respellsNumbers());
     Query listing = Query.parse(new Listing(projection).text(ofNumbers));
     return new ProjectionPlan(projection, Subtrees.allDeclaring(listing, declaring));
-  }
-
-  /** Those of each side. Two sides with the same rows have the same. */
-  private static List<List<Column>> columns(
-      Definition definition, boolean isXml, Inquirer inquirer) {
-    Side first = definition.sides().getFirst();
-    Side last = definition.sides().getLast();
-    boolean areShared = first.hasRowsOf(last) && first.isScalar() == last.isScalar();
-    int most = ColumnChoice.MOST_COLUMNS / (areShared ? 1 : 2);
-    List<List<Column>> all = new ArrayList<>();
-    for (Side side : definition.sides()) {
-      requireRows(side, isXml, inquirer);
-      all.add(
-          areShared && side != first
-              ? all.getFirst()
-              : ColumnChoice.of(side, definition.namesInKey(), most, isXml, inquirer));
-      var _ = new Part(side, all.getLast(), 0).keyColumns();
-    }
-    return all;
-  }
-
-  private static void requireRows(Side side, boolean isXml, Inquirer inquirer) {
-    String rows = "(" + side.rowsText() + ")";
-    if (!inquirer.holds("exists(%s)".formatted(rows))) {
-      throw Definition.refusal("the path selects no rows");
-    }
-    if (!isXml && inquirer.holds("exists(%s[json-type(.) = 'array'])".formatted(rows))) {
-      throw Definition.refusal("some rows are arrays: end the path with /_ for their items");
-    }
   }
 }

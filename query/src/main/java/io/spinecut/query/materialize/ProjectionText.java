@@ -45,7 +45,7 @@ public final class ProjectionText {
         projection.parts().stream()
             .map(it ->
                 new Fields(
-                    fields(listing, it, "", it.columns()),
+                    fields(listing, it, "", it.rowColumns()),
                     fields(listing, it, "", it.keyColumns())))
             .toList();
     values = new Slice[listing.cells().size()];
