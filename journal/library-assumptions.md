@@ -77,7 +77,7 @@ These libraries came after a5670f57. Each mismatch was shown on a running cluste
 - A slice that waits for memory holds up to 4 MiB of Netty's, outside the heap and outside the budget. Each upload has at most 24 in flight.
 - The JDK frees a virtual thread's carrier during `force`, but not during an ordinary read, write or deletion. A worker with one core
   answers no heartbeat meanwhile, so a very slow disk looks like a dead worker. Tasks have their own threads.
-- gRPC keeps a host's addresses for 30 s, on top of the JVM's cache. A name that moves to another machine is followed that much later.
+- gRPC looks a name up again only when a connection ends, so `AddressWatch` does it meanwhile: see [libs/12](bugs/libs-12-nodes-that-swap-addresses.md).
 - Without `s3.endpoint`, the SDK obeys `AWS_ENDPOINT_URL` in a worker's environment. That is from its source, and wasn't tried.
 - Any 400 from a store is final, S3's `RequestTimeout` too. A matching key with a control character is refused.
 - A Parquet column of the type JSON is stored as a string.

@@ -45,9 +45,11 @@ public final class Channels implements AutoCloseable {
   private static final class Entry {
     final ManagedChannel channel;
     final Trunk trunk;
+    final AddressWatch watch;
     volatile long reconnectedNanos = System.nanoTime();
 
-    Entry(ManagedChannel channel, Trunk trunk) {
+    Entry(ManagedChannel channel, Trunk trunk, AddressWatch watch) {
+      this.watch = watch;
       this.trunk = trunk;
       this.channel = channel;
     }
@@ -123,6 +125,7 @@ public final class Channels implements AutoCloseable {
   public void forget(String address) {
     Entry entry = entries.remove(address);
     if (entry != null) {
+      entry.watch.close();
       entry.trunk.close();
       entry.channel.shutdown();
     }
@@ -132,6 +135,7 @@ public final class Channels implements AutoCloseable {
   public void abandon(String address) {
     Entry entry = entries.remove(address);
     if (entry != null) {
+      entry.watch.close();
       entry.channel.shutdownNow();
     }
   }
@@ -139,6 +143,8 @@ public final class Channels implements AutoCloseable {
   private Entry open(String name) {
     String address = name.replace(ASIDE, "");
     Trunk trunk = new Trunk();
+    String host = address.substring(0, address.lastIndexOf(':'));
+    AddressWatch watch = new AddressWatch(host, () -> forget(name));
     return new Entry(
         NettyChannelBuilder.forTarget(
                 "dns:///" + address.replace("[", "%5B").replace("]", "%5D"), credentials)
@@ -149,6 +155,7 @@ public final class Channels implements AutoCloseable {
             .executor(callbacks)
             .intercept(interceptors)
             .intercept(trunk)
+            .addTransportFilter(watch)
             .proxyDetector(_ -> null)
             .disableServiceConfigLookUp()
             .disableRetry()
@@ -160,11 +167,15 @@ public final class Channels implements AutoCloseable {
             .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
             .build(),
-        trunk);
+        trunk,
+        watch);
   }
 
   @Override
   public void close() {
-    entries.values().forEach(entry -> entry.channel.shutdownNow());
+    for (Entry entry : entries.values()) {
+      entry.watch.close();
+      entry.channel.shutdownNow();
+    }
   }
 }
