@@ -3,6 +3,7 @@ package io.spinecut.cluster.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -37,6 +38,10 @@ class TrunkTest {
         case "refuse" ->
             replies.onError(RpcErrors.toStatus(SpinecutException.invalid("NO", "why")));
         case "throw" -> throw new IllegalStateException("a planted fault");
+        case "overflow" -> {
+          var bytes = UnsafeByteOperations.unsafeWrap(new byte[RpcServer.MAX_MESSAGE_BYTES]);
+          Replies.unary(replies, RaftReply.newBuilder().setReply(bytes)::build);
+        }
         default -> {
           var reply = RaftReply.newBuilder().setBoot(call.getAdmitBoot()).setAdmitted(carried);
           Thread.startVirtualThread(() -> Replies.unary(replies, reply::build));
@@ -114,6 +119,14 @@ class TrunkTest {
     }
     assertThat(bystander).isNotDone();
     assertThat(isCarried(0)).isTrue();
+  }
+
+  @Test
+  void anOversizedReplyFailsOnlyItsOwnCall() throws Exception {
+    Future<RaftReply> bystander = stub(0).raft(to("hang"));
+    assertThat(failureOf(stub(0).raft(to("overflow"))).code()).isEqualTo("MESSAGE_TOO_LARGE");
+    assertThat(isCarried(0)).isTrue();
+    assertThat(bystander).isNotDone();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.spinecut.tree.error.SpinecutException.Kind;
 import io.spinecut.tree.memory.Heap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /** Carries a {@link SpinecutException}'s kind, code and message across a call. */
 public final class RpcErrors {
@@ -67,20 +68,23 @@ public final class RpcErrors {
     }
     if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED
         && String.valueOf(status.getDescription()).contains("exceeds maximum size")) {
-      // It depends on a node's heap, so it must not be recorded as a query's answer.
-      return new SpinecutException(
-          Kind.INTERNAL,
-          MESSAGE_TOO_LARGE,
-          "a node takes messages of up to an eighth of its heap and 256 MiB, so give it more heap ("
-              + status.getDescription()
-              + ")",
-          cause);
+      return tooLarge(String.valueOf(status.getDescription()), cause);
     }
     String detail = status.getCause() == null ? "" : " (" + status.getCause().getMessage() + ")";
     return new SpinecutException(
         Kind.UNAVAILABLE,
         "NODE_UNREACHABLE",
         status.getCode() + ": " + status.getDescription() + detail,
+        cause);
+  }
+
+  /** It depends on a node's heap, so it must not be recorded as a query's answer. */
+  static SpinecutException tooLarge(String detail, @Nullable Throwable cause) {
+    return new SpinecutException(
+        Kind.INTERNAL,
+        MESSAGE_TOO_LARGE,
+        "a node takes messages of up to an eighth of its heap and 256 MiB, so give it more heap (%s)"
+            .formatted(detail),
         cause);
   }
 }

@@ -41,6 +41,9 @@ public final class Trunk implements ClientInterceptor {
   /** One frame of HTTP/2. A longer call would hold up those behind it. */
   private static final int MOST_BYTES = 15 << 10;
 
+  /** Less what a {@link CarriedReply} adds. A longer message would end the stream for all. */
+  private static final int MOST_REPLY_BYTES = RpcServer.MAX_MESSAGE_BYTES - 32;
+
   private static final Duration SWEEP = Duration.ofMillis(250);
   private static final CallOptions.Key<Boolean> WANTED =
       CallOptions.Key.createWithDefault("trunk", false);
@@ -197,6 +200,7 @@ public final class Trunk implements ClientInterceptor {
               .setNumber(number)
               .setMethod(method.getFullMethodName())
               .setRequest(drain(method.streamRequest(request)))
+              .setMostReplyBytes(MOST_REPLY_BYTES)
               .build());
     }
 

@@ -67,7 +67,7 @@ final class TrunkService extends TrunksGrpc.TrunksImplBase implements RpcServer.
       ServerCall.Listener<Q> handler =
           method
               .getServerCallHandler()
-              .startCall(new Served<>(this, descriptor, call.getNumber()), new Metadata());
+              .startCall(new Served<>(this, descriptor, call), new Metadata());
       handler.onMessage(descriptor.parseRequest(call.getRequest().newInput()));
       handler.onHalfClose();
     }
@@ -100,12 +100,14 @@ final class TrunkService extends TrunksGrpc.TrunksImplBase implements RpcServer.
     private final Line line;
     private final MethodDescriptor<Q, R> method;
     private final long number;
+    private final int mostBytes;
     private ByteString reply = ByteString.EMPTY;
 
-    Served(Line line, MethodDescriptor<Q, R> method, long number) {
+    Served(Line line, MethodDescriptor<Q, R> method, CarriedCall call) {
       this.line = line;
       this.method = method;
-      this.number = number;
+      number = call.getNumber();
+      mostBytes = call.getMostReplyBytes() == 0 ? Integer.MAX_VALUE : call.getMostReplyBytes();
     }
 
     @Override
@@ -115,10 +117,12 @@ final class TrunkService extends TrunksGrpc.TrunksImplBase implements RpcServer.
 
     @Override
     public void close(Status status, Metadata trailers) {
-      if (status.isOk()) {
-        line.send(CarriedReply.newBuilder().setNumber(number).setReply(reply));
-      } else {
+      if (!status.isOk()) {
         line.fail(number, status.asRuntimeException(trailers));
+      } else if (reply.size() > mostBytes) {
+        line.fail(number, RpcErrors.tooLarge("a reply has " + reply.size() + " bytes", null));
+      } else {
+        line.send(CarriedReply.newBuilder().setNumber(number).setReply(reply));
       }
     }
 
