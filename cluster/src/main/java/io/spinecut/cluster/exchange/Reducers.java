@@ -10,16 +10,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Lets the scheduler treat partitions as chunks. A partition can be merged anywhere, so each is
- * given a few workers in turn, on different machines.
+ * given a few workers in turn, on different machines and, as far as there are any, racks.
  */
 public final class Reducers implements Locations {
   /** In place of an upload, it marks a task as a partition's. */
@@ -113,15 +113,39 @@ public final class Reducers implements Locations {
         indexes.getOrDefault(home, partition % workers.size()), this::from);
   }
 
+  /**
+   * The choices lie far apart in the list. So the partitions of a lost rack go to as many other
+   * workers, and neighbours that fail together without a rack's label don't take all three.
+   */
   private List<Holder> from(int start) {
+    List<Member> chosen = new ArrayList<>();
     Set<String> machines = new HashSet<>();
-    Stream<Member> sound =
-        IntStream.range(start, start + workers.size())
-            .mapToObj(at -> workers.get(at % workers.size()));
-    return Stream.concat(sound, spares.stream())
-        .filter(worker -> machines.add(worker.getMachine()))
-        .limit(CHOICES)
-        .map(worker -> new Holder(worker.getId(), worker.getCores()))
-        .toList();
+    Set<String> racks = new HashSet<>();
+    Predicate<Member> onNewMachine = worker -> !machines.contains(worker.getMachine());
+    Predicate<Member> inNewRack =
+        onNewMachine.and(worker -> worker.getRack().isEmpty() || !racks.contains(worker.getRack()));
+    for (int choice = 0; choice < CHOICES; choice++) {
+      int at = start + choice * workers.size() / CHOICES;
+      // If the fit workers share a rack, the last choice is a spare that would outlive it.
+      boolean needsRack = choice == CHOICES - 1 && racks.size() == 1;
+      Optional<Member> next =
+          firstFrom(at, inNewRack)
+              .or(() -> spares.stream().filter(it -> needsRack && inNewRack.test(it)).findFirst())
+              .or(() -> firstFrom(at, onNewMachine))
+              .or(() -> spares.stream().filter(onNewMachine).findFirst());
+      next.ifPresent(worker -> {
+        chosen.add(worker);
+        machines.add(worker.getMachine());
+        racks.add(worker.getRack());
+      });
+    }
+    return chosen.stream().map(worker -> new Holder(worker.getId(), worker.getCores())).toList();
+  }
+
+  private Optional<Member> firstFrom(int start, Predicate<Member> test) {
+    return IntStream.range(start, start + workers.size())
+        .mapToObj(at -> workers.get(at % workers.size()))
+        .filter(test)
+        .findFirst();
   }
 }

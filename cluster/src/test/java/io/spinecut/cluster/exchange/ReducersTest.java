@@ -67,6 +67,42 @@ class ReducersTest {
     assertThat(Reducers.homes(few, workers, 0)).hasSize(5);
   }
 
+  @Test
+  void noPartitionHasAllItsChoicesInOneRack() {
+    for (int racks = 2; racks <= 4; racks++) {
+      List<Member> workers = inRacks(racks, 4);
+      for (List<Member> fit : List.of(workers, workers.subList(0, 4), workers.subList(0, 5))) {
+        Reducers reducers = reducers(fit, workers);
+        for (int partition = 0; partition < 100; partition++) {
+          var chosen = reducers.holders(partition).stream().map(it -> it.worker()).toList();
+          assertThat(chosen).hasSize(3).doesNotHaveDuplicates();
+          assertThat(chosen.stream().map(id -> id.charAt(0)).distinct()).hasSizeGreaterThan(1);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aLostRacksPartitionsGoToAsManyWorkers() {
+    List<Member> workers = inRacks(3, 4);
+    Reducers reducers = reducers(workers, workers);
+    assertThat(
+            IntStream.range(0, 100)
+                .filter(partition -> home(reducers, partition).startsWith("0"))
+                .mapToObj(partition -> reducers.holders(partition).get(1).worker())
+                .distinct())
+        .hasSize(4)
+        .noneMatch(id -> id.startsWith("0"));
+  }
+
+  /** An ID begins with its rack, so that the workers of one are neighbours by name. */
+  private static List<Member> inRacks(int racks, int each) {
+    return IntStream.range(0, racks * each)
+        .mapToObj(at -> at / each + "-" + at % each)
+        .map(id -> Member.newBuilder().setId(id).setMachine(id).setRack(id.substring(0, 1)).build())
+        .toList();
+  }
+
   /** For a hundred partitions. */
   private static Reducers reducers(List<Member> fit, List<Member> all) {
     return new Reducers(Reducers.homes(List.of(), all, 3), task -> (task + 0.5) / 100, fit, all);
