@@ -207,7 +207,7 @@ final class EveryCommand {
     catalog.noteConversion(id, 1);
     catalog.convert(
         id,
-        placement().toBuilder().setChunkFormat(4).setUploadId(id + Conventions.CONVERTED).build(),
+        placement().toBuilder().setChunkFormat(4).setUploadId(id + Conventions.COMPACTED).build(),
         bytes("compacted"),
         someSharedBy(id));
   }

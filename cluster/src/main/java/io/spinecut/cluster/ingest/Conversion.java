@@ -316,7 +316,7 @@ final class Conversion {
     Placement placement =
         Placement.newBuilder()
             .setUploadId(upload)
-            .setChunkFormat(Backlog.formatOf(upload))
+            .setChunkFormat(Backlog.formatOf(old, upload))
             .setAppended(old.getAppended())
             .addAllChunkGroups(chunkGroups(chunks.size()))
             .addAllGroups(groups)

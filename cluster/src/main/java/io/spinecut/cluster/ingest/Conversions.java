@@ -326,7 +326,7 @@ public final class Conversions implements AutoCloseable {
         Optional.ofNullable(busy.get(document.getName())).ifPresent(BusyDocument::countAnew);
         return;
       }
-      if (upload.endsWith(Conventions.CONVERTED)) {
+      if (upload.endsWith(Conventions.COMPACTED) || upload.endsWith(Conventions.CONVERTED)) {
         return;
       }
       if (!wereLatest.contains(upload)) {
@@ -438,7 +438,7 @@ public final class Conversions implements AutoCloseable {
     Optional<RepackedChunks> plan = placement.flatMap(it -> shortPlan(it, document));
     plan.ifPresent(begun);
     if (plan.filter(RepackedChunks::omitsGaps).isPresent()) {
-      withOmittedGaps.add(Conventions.converted(latest.getUploadId()));
+      withOmittedGaps.add(Conventions.compacted(latest.getUploadId()));
     }
     return plan.isPresent() && write(placement.orElseThrow(), plan.get(), isOver);
   }
@@ -470,12 +470,12 @@ public final class Conversions implements AutoCloseable {
   }
 
   private static boolean isFirstCompaction(Placement placement) {
-    return !placement.getUploadId().endsWith(Conventions.CONVERTED);
+    return !placement.getUploadId().endsWith(Conventions.COMPACTED);
   }
 
   /** Those that the catalog can switch to. Before format 6 a version is compacted only once. */
   private List<String> laterUploads(Placement placement) {
-    String first = Conventions.converted(placement.getUploadId());
+    String first = Conventions.compacted(placement.getUploadId());
     return Backlog.laterUploads(placement).stream()
         .filter(it -> peers.view().isFormat6() || !placement.getAppended() || it.equals(first))
         .toList();

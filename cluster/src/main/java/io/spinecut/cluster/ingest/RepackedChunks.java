@@ -3,9 +3,11 @@ package io.spinecut.cluster.ingest;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.RewriteRequest;
+import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.splice.Repacking;
@@ -64,9 +66,12 @@ final class RepackedChunks implements NewChunks {
             .merged();
     long most = Math.min(bound.bytes, (long) bound.chunks * chunkBytes);
     boolean closesGaps = aim != Aim.FORMAT && (hasOmittedGaps || !isRepacked());
+    boolean freesSpace = aim == Aim.SPEED_AND_SPACE;
+    Set<String> leaving = new LinkedHashSet<>(freesSpace ? partlyDead(List.of()) : List.of());
+    leaving.addAll(aim == Aim.FORMAT ? List.of() : appendedInOlderFormats());
     repacking =
-        aim == Aim.SPEED_AND_SPACE && (closesGaps || !partlyDead(List.of()).isEmpty())
-            ? freeingSpace(chunkBytes, most)
+        !leaving.isEmpty() || (freesSpace && closesGaps)
+            ? leave(leaving, freesSpace, chunkBytes, most)
             : new Repacking(manifest, closesGaps ? chunkBytes : 0, _ -> false, most);
     rewrites = repacking.rewrites();
     leavesMostlyWaste =
@@ -78,7 +83,7 @@ final class RepackedChunks implements NewChunks {
   /** The gaps that one compaction leaves, another would too, and a version can have only a few. */
   private boolean isRepacked() {
     Manifest manifest = old.manifest();
-    return old.version().getUploadId().endsWith(Conventions.CONVERTED)
+    return old.version().getUploadId().endsWith(Conventions.COMPACTED)
         && IntStream.range(0, manifest.chunkCount())
             .anyMatch(chunk -> manifest.segmentOf(chunk).equals(Manifest.OWN_SEGMENT));
   }
@@ -87,17 +92,25 @@ final class RepackedChunks implements NewChunks {
    * Closing gaps replaces chunks too, which may leave further segments partly dead. A bounded plan
    * begins with the emptiest, since a segment frees nothing until all of it has been left.
    */
-  private Repacking freeingSpace(int chunkBytes, long mostBytes) {
+  private Repacking leave(Set<String> leaving, boolean freesSpace, int chunkBytes, long mostBytes) {
     Manifest manifest = old.manifest();
     Map<String, List<Integer>> chunks = chunksBySegment();
-    Set<String> leaving = new LinkedHashSet<>(partlyDead(List.of()));
     Repacking plan;
     do {
       List<Integer> inOrder =
           leaving.stream().flatMap(it -> chunks.getOrDefault(it, List.of()).stream()).toList();
       plan = new Repacking(manifest, chunkBytes, inOrder, mostBytes);
-    } while (leaving.addAll(partlyDead(plan.rewrites())));
+    } while (freesSpace && leaving.addAll(partlyDead(plan.rewrites())));
     return plan;
+  }
+
+  private List<String> appendedInOlderFormats() {
+    return chunksBySegment().keySet().stream()
+        .filter(segment -> {
+          Placement placement = old.services().peers().view().placement(old.version(), segment);
+          return placement.getAppended() && Backlog.hasOlderFormat(placement);
+        })
+        .toList();
   }
 
   /** What is worth having of a version. Each includes those before it. */

@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.StoredFormat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,6 +24,9 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
 
   /** Chunks in this format or a later one are read as they are, and can be appended to. */
   public static final int OLDEST_DIRECT_FORMAT = 3;
+
+  /** That of release 0.4.0, the first that could append. */
+  private static final int APPENDING_FORMAT = 4;
 
   public static Backlog of(CatalogView view) {
     return new Backlog(
@@ -51,34 +55,46 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
         .filter(placement -> laterUploads(placement).stream().noneMatch(uploads::contains));
   }
 
+  /** What an append wrote gets the present format from a compaction instead. */
   public static boolean isUnconverted(Placement placement) {
-    return placement.getChunkFormat() < CHUNK_FORMAT;
+    return hasOlderFormat(placement) && !placement.getAppended();
   }
 
-  /** The formats in which some release may have converted it, the newest first. */
-  private static List<Integer> laterFormats(Placement placement) {
-    if (placement.getChunkFormat() < OLDEST_DIRECT_FORMAT) {
-      return List.of(CHUNK_FORMAT, OLDEST_DIRECT_FORMAT);
-    }
-    return isUnconverted(placement) ? List.of(CHUNK_FORMAT) : List.of();
+  public static boolean hasOlderFormat(Placement placement) {
+    return placement.getChunkFormat() < CHUNK_FORMAT;
   }
 
   /** The IDs under which it may have been written anew. This release writes the first. */
   public static List<String> laterUploads(Placement placement) {
     String upload = placement.getUploadId();
-    return placement.getAppended()
-        ? Conventions.compactions(upload)
-        : laterFormats(placement).stream().map(it -> Conventions.converted(upload, it)).toList();
+    List<String> later = new ArrayList<>();
+    if (placement.getAppended()) {
+      later.addAll(Conventions.compactions(upload));
+      // Release 0.4.0 left a compaction unmarked if it shared nothing, so that may be converted.
+      if (hasOlderFormat(placement) && !upload.endsWith(Conventions.COMPACTED)) {
+        later.add(Conventions.converted(upload));
+      }
+      return later;
+    }
+    int oldest = Math.max(placement.getChunkFormat() + 1, Conventions.FIRST_CONVERTED_FORMAT);
+    for (int format = CHUNK_FORMAT; format >= oldest; format--) {
+      later.add(Conventions.converted(upload, format));
+    }
+    return later;
   }
 
-  /** The format of the chunks under such an ID. */
-  public static int formatOf(String laterUpload) {
-    return laterUpload.endsWith(Conventions.CONVERTED) ? CHUNK_FORMAT : OLDEST_DIRECT_FORMAT;
+  /** The format of the chunks under one of a placement's later IDs. */
+  public static int formatOf(Placement placement, String laterUpload) {
+    if (placement.getAppended() || laterUpload.endsWith(Conventions.CONVERTED)) {
+      return CHUNK_FORMAT;
+    }
+    return laterUpload.endsWith(Conventions.COMPACTED) ? APPENDING_FORMAT : OLDEST_DIRECT_FORMAT;
   }
 
   /** Refuses, for now, what a node from before 0.4.0 would get wrong. */
   public static void requireUpgraded(CatalogView view, String things) {
-    if (!view.isFormat5() || view.members().stream().anyMatch(Backlog::lacksChunkFormat)) {
+    if (!view.isFormat5()
+        || view.members().stream().anyMatch(it -> it.getChunkFormat() < APPENDING_FORMAT)) {
       throw SpinecutException.unavailable(
           "OLDER_NODES",
           things + " begin once every node runs this release; see 'spinecut status'");

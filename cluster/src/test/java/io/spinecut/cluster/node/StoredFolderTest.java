@@ -85,10 +85,24 @@ class StoredFolderTest {
     restore();
   }
 
+  @Test
+  void whatAppendsWroteGetsThePresentFormatToo() {
+    assumeTrue(hasAppends());
+    ApiUser ada = start();
+    TestCluster.await(() -> ada.get("/v1/documents").status() == 200);
+    ada.remove("/v1/documents/shared?version=2").expect(200);
+    TestCluster.await(() -> holdings().allMatch(it -> it.matches("\\w{32}(c\\d)+-.*")));
+    assertThat(ada.get("/v1/documents/shared/content").body())
+        .isEqualToIgnoringNewLines(StoredFolder.xml(4_000));
+  }
+
   private boolean hasOnlyConvertedFiles() {
+    return holdings().allMatch(it -> it.matches("\\w{32}" + Conventions.CONVERTED + "-\\d.*"));
+  }
+
+  private Stream<String> holdings() {
     return StoredFolder.WORKERS.stream()
-        .flatMap(id -> Stream.of(dir.resolve(id + "/data/holdings").toFile().list()))
-        .allMatch(holding -> holding.matches("\\w{32}" + Conventions.CONVERTED + "-\\d.*"));
+        .flatMap(id -> Stream.of(dir.resolve(id + "/data/holdings").toFile().list()));
   }
 
   @Test

@@ -13,9 +13,9 @@ import java.util.function.Consumer;
  * the rest, four magic letters, a 32-bit version and a body.
  */
 public enum StoredFormat {
-  DRAFT("SPdr", 6, 4),
-  RUN("SPru", 5, 3),
-  CHUNK("SPch", 4, 1),
+  DRAFT("SPdr", 7, 4),
+  RUN("SPru", 6, 3),
+  CHUNK("SPch", 5, 1),
   DRAFT_REPORT("SPdp", 2),
   CHUNK_PLAN("SPpl"),
   CHUNK_REPORT("SPcp", 2),
@@ -59,7 +59,10 @@ public enum StoredFormat {
 
   /** Whether a file with this header is of this kind, and late enough to have an identity. */
   boolean mayHaveIdentity(long fileHeader) {
-    return fileHeader == fileHeader() || (this == CHUNK && fileHeader == DRAFT.fileHeader());
+    long found = fileHeader >> 32;
+    return this == CHUNK
+        ? (int) fileHeader == magic && found >= 3 && found <= version
+        : fileHeader == fileHeader();
   }
 
   public byte[] write(Consumer<ByteWriter> body) {

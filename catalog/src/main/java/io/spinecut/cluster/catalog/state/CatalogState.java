@@ -128,9 +128,14 @@ public final class CatalogState {
     return marked(result);
   }
 
+  private static boolean convertsToNewest(Command.Convert convert) {
+    String id = convert.getPlacement().getUploadId();
+    return id.equals(Conventions.converted(convert.getUploadId()));
+  }
+
   private static boolean sharesFiles(Command command) {
     return !command.getCommit().getBase().isEmpty()
-        || command.getConvert().getPlacement().getChunkFormat() >= Conventions.CONVERTED_FORMAT;
+        || command.getConvert().getPlacement().getChunkFormat() >= Conventions.SHARING_FORMAT;
   }
 
   /**
@@ -144,6 +149,7 @@ public final class CatalogState {
     if (command.hasConvert() && timeline.format() == 1
         || (command.hasHold() || command.hasRecall()) && !timeline.isFormat6()
         || QueryVersions.formatFor(command.getPin().getQuery()) > timeline.format()
+        || convertsToNewest(command.getConvert()) && !timeline.isFormat7()
         || command.hasOnProjections() && !timeline.hasProjections()
         || command.hasEndResults() && !timeline.isBinding()
         || sharesFiles(command) && !timeline.isTallied()) {

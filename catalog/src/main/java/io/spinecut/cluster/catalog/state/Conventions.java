@@ -21,14 +21,23 @@ public final class Conventions {
    */
   public static final long MOST_AHEAD_MILLIS = 60_000;
 
+  /** The version of chunks that a conversion writes. */
+  public static final int CONVERTED_FORMAT = 5;
+
+  /** The first version of chunks that anything was converted to. */
+  public static final int FIRST_CONVERTED_FORMAT = 3;
+
+  /** The version of chunks from which a conversion may name the files of other uploads. */
+  static final int SHARING_FORMAT = 4;
+
   /** Ends the ID of a conversion. No random ID is as long. */
-  public static final String CONVERTED = "c4";
+  public static final String CONVERTED = suffix(CONVERTED_FORMAT);
 
-  /** The same for a conversion to version 3 of chunks, which earlier releases made. */
-  public static final String FORMERLY_CONVERTED = "c3";
+  /** Ends the ID of a compaction, as it did that of a conversion to version 4 of chunks. */
+  public static final String COMPACTED = suffix(SHARING_FORMAT);
 
-  /** The version of chunks from which a conversion's ID ends with {@link #CONVERTED}. */
-  public static final int CONVERTED_FORMAT = 4;
+  /** Ends the ID of a conversion to version 3 of chunks. */
+  public static final String FORMERLY_CONVERTED = suffix(FIRST_CONVERTED_FORMAT);
 
   private static final int RANDOM_ID_LENGTH = 32;
 
@@ -56,8 +65,8 @@ public final class Conventions {
   private Conventions() {}
 
   /**
-   * The upload ID under which an upload's files are stored once they are converted or compacted. A
-   * backup from before any switch finds it from the ID that it has.
+   * The upload ID under which an upload's files are stored once they are converted. A backup from
+   * before any switch finds it from the ID that it has.
    */
   public static String converted(String uploadId) {
     return converted(uploadId, CONVERTED_FORMAT);
@@ -65,15 +74,24 @@ public final class Conventions {
 
   /** The same for a conversion to this version of chunks. */
   public static String converted(String uploadId, int chunkFormat) {
-    return chunkFormat < CONVERTED_FORMAT
+    return chunkFormat < SHARING_FORMAT
         ? uploadId + FORMERLY_CONVERTED
-        : first(uploadId) + CONVERTED;
+        : first(uploadId) + suffix(chunkFormat);
+  }
+
+  private static String suffix(int chunkFormat) {
+    return "c" + chunkFormat;
+  }
+
+  /** The ID of an appended version's next compaction. */
+  public static String compacted(String uploadId) {
+    return uploadId + COMPACTED;
   }
 
   /** The IDs of the compactions that an appended version can still have, the next one first. */
   public static List<String> compactions(String uploadId) {
-    int longest = RANDOM_ID_LENGTH + MOST_COMPACTIONS * CONVERTED.length();
-    return Stream.iterate(uploadId + CONVERTED, id -> id.length() <= longest, id -> id + CONVERTED)
+    int longest = RANDOM_ID_LENGTH + MOST_COMPACTIONS * COMPACTED.length();
+    return Stream.iterate(compacted(uploadId), id -> id.length() <= longest, Conventions::compacted)
         .toList();
   }
 
@@ -91,6 +109,9 @@ public final class Conventions {
   static List<String> sources(String id) {
     String stem = id.substring(0, Math.max(0, id.length() - CONVERTED.length()));
     if (id.endsWith(CONVERTED)) {
+      return List.of(stem, stem + FORMERLY_CONVERTED, stem + COMPACTED);
+    }
+    if (id.endsWith(COMPACTED)) {
       return List.of(stem, stem + FORMERLY_CONVERTED);
     }
     return id.endsWith(FORMERLY_CONVERTED) ? List.of(stem) : List.of();

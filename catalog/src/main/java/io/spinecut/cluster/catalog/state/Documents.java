@@ -406,10 +406,12 @@ final class Documents implements QueryVersions.Source {
 
   private String convertedId(Command.Convert request) {
     Placement placement = request.getPlacement();
+    int newest = timeline.isFormat7() ? Conventions.CONVERTED_FORMAT : Conventions.SHARING_FORMAT;
     return timeline.isFormat6()
             && Conventions.compactions(request.getUploadId()).contains(placement.getUploadId())
         ? placement.getUploadId()
-        : Conventions.converted(request.getUploadId(), placement.getChunkFormat());
+        : Conventions.converted(
+            request.getUploadId(), Math.min(newest, placement.getChunkFormat()));
   }
 
   /** Whether its version is listed, or others name its chunks and could name converted ones. */
@@ -429,8 +431,12 @@ final class Documents implements QueryVersions.Source {
     String own = version.getUploadId();
     List<String> oldestFirst =
         new ArrayList<>(
-            List.of(own, own + Conventions.FORMERLY_CONVERTED, Conventions.converted(own)));
+            List.of(
+                own,
+                own + Conventions.FORMERLY_CONVERTED,
+                Conventions.converted(own, Conventions.SHARING_FORMAT)));
     oldestFirst.addAll(Conventions.compactions(own));
+    oldestFirst.add(Conventions.converted(own));
     return (timeline.isGuarded() ? oldestFirst.reversed() : oldestFirst)
         .stream().filter(this::hasFiles).findFirst().map(id -> version(StringValue.of(id)));
   }

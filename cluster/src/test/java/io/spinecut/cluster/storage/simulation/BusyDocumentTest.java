@@ -66,7 +66,7 @@ final class BusyDocumentTest {
     long compacted = document.latest().getNumber() - 1;
     assertThat(shared())
         .anyMatch(it ->
-            it.endsWith(Conventions.CONVERTED)
+            it.endsWith(Conventions.COMPACTED)
                 && document.catalog.upload(it).orElseThrow().getVersion().getNumber() == compacted);
 
     IntStream.range(0, 4).forEach(_ -> document.convert());
@@ -85,11 +85,11 @@ final class BusyDocumentTest {
     document.convert();
     document.convert();
     String turned = document.latest().getUploadId();
-    assertThat(turned).endsWith(Conventions.CONVERTED);
+    assertThat(turned).endsWith(Conventions.COMPACTED);
 
     IntStream.range(0, 6).forEach(_ -> document.convert());
 
-    assertThat(document.latest().getUploadId()).isEqualTo(turned + Conventions.CONVERTED);
+    assertThat(document.latest().getUploadId()).isEqualTo(turned + Conventions.COMPACTED);
   }
 
   private void appendAmidACompaction() {

@@ -236,10 +236,11 @@ final class ConversionTest {
     }
   }
 
-  @Test
-  void anEarlierReleasesConversionIsFoundAndThenConvertedUnderTheSameIdAsTheFirst() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void anEarlierReleasesConversionIsFoundAndThenConvertedUnderTheSameIdAsTheFirst(int format) {
     OldVersion between = OLD.converted();
-    String former = site.old.getUploadId() + Conventions.FORMERLY_CONVERTED;
+    String former = Conventions.converted(site.old.getUploadId(), format);
     var _ = between.write(site.cluster, former);
 
     assertThat(site.convert()).isTrue();

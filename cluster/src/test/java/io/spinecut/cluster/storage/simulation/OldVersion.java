@@ -8,7 +8,6 @@ import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.Dealer;
 import io.spinecut.cluster.ingest.proto.SourceDescription;
-import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Groups;
@@ -16,6 +15,8 @@ import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.file.BlobFile;
+import io.spinecut.tree.file.StoredFormat;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.write.ChunkConverter;
@@ -39,9 +40,9 @@ record OldVersion(Sample sample, Map<FileName, byte[]> files) {
   static final List<OldVersion> ALL =
       Stream.of("1/xml", "1/json", "2/xml").map(OldVersion::read).toList();
 
-  /** Those in version 3 of chunks, which can be appended to. */
+  /** Those in version 3 or 4 of chunks, which can be appended to. */
   static final List<OldVersion> DIRECT =
-      Stream.of("3-parts/json", "3-parts/xml", "3/xml", "3-appendix/json")
+      Stream.of("3-parts/json", "3-parts/xml", "3/xml", "3-appendix/json", "4/xml", "4/json")
           .map(OldVersion::read)
           .toList();
 
@@ -106,8 +107,7 @@ record OldVersion(Sample sample, Map<FileName, byte[]> files) {
   Placement write(SimulatedCluster cluster, String upload) {
     Dealer dealer = new Dealer(upload, cluster.catalog.members());
     Placement.Builder placement =
-        Placement.newBuilder()
-            .setChunkFormat(DIRECT.contains(this) ? Backlog.OLDEST_DIRECT_FORMAT : 0);
+        Placement.newBuilder().setChunkFormat(DIRECT.contains(this) ? chunkFormat() : 0);
     for (int chunk = 0; chunk < files.size() - 1; chunk++) {
       placement.addChunkGroups(chunk % GROUPS);
     }
@@ -127,6 +127,11 @@ record OldVersion(Sample sample, Map<FileName, byte[]> files) {
       placement.addGroups(Groups.of(dealer.group(group), names, 0));
     }
     return placement.build();
+  }
+
+  private int chunkFormat() {
+    byte[] chunk = List.copyOf(files.values()).getLast();
+    return new BlobFile(MemorySegment.ofArray(chunk), StoredFormat.CHUNK).claimedVersion();
   }
 
   private byte[] bytes(FileName name) {

@@ -202,7 +202,7 @@ final class SharedFilesTest {
   void anInterruptedCompactionIsFinishedByTheNextCoordinator() {
     Version first = document.growWasteful();
     document.catalog.setRetention(NAME, 1);
-    String compacted = Conventions.converted(document.latest().getUploadId());
+    String compacted = Conventions.compacted(document.latest().getUploadId());
     document.convert();
     document.coordinator.process.fork(document.coordinator.conversions()::pass);
     while (document.holders(compacted, "chunk").isEmpty()) {
@@ -238,7 +238,7 @@ final class SharedFilesTest {
     String appended = document.latest().getUploadId();
     document.catalog.noteConversion(appended, 1);
     document.settle();
-    assertThat(document.latest().getUploadId()).isEqualTo(Conventions.converted(appended));
+    assertThat(document.latest().getUploadId()).isEqualTo(Conventions.compacted(appended));
 
     document.catalog.setRetention(NAME, 1);
     document.settle();

@@ -25,8 +25,9 @@ public record TextHeader(
   /** Follows the bounds. */
   @SuppressWarnings("EnumOrdinal") // The order of the forms is part of the format.
   public void write(ByteWriter out) {
-    out.writeInt(
-        directoryBytes << 4 | form.ordinal() << 2 | (hasFilter ? 2 : 0) | (isComplete ? 1 : 0));
+    // Version 4 had two bits for the form, so its third is the int's highest.
+    int code = (form.ordinal() & 3) << 2 | form.ordinal() >>> 2 << 31;
+    out.writeInt(directoryBytes << 4 | code | (hasFilter ? 2 : 0) | (isComplete ? 1 : 0));
   }
 
   /** Stands for the bounds too, in a column without text. */
@@ -49,6 +50,9 @@ public record TextHeader(
   static TextHeader read(byte[] header) {
     int fields = Bytes.getInt(header, BOUNDS_AT + TextBounds.BYTES);
     return new TextHeader(
-        FORMS[fields >>> 2 & 3], fields >>> 4, (fields & 2) != 0, (fields & 1) != 0);
+        FORMS[fields >>> 2 & 3 | fields >>> 31 << 2],
+        fields << 1 >>> 5,
+        (fields & 2) != 0,
+        (fields & 1) != 0);
   }
 }
