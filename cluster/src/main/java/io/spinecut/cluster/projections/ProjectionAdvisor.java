@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
-import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.queries.UnservedQuery;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.cluster.storage.VersionInfo;
@@ -13,7 +12,6 @@ import io.spinecut.query.projection.Definition;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import org.slf4j.Logger;
@@ -38,6 +36,7 @@ public final class ProjectionAdvisor {
   private final Catalog catalog;
   private final CatalogView view;
   private final ProjectionSettings settings;
+  private final ProjectionBudget budget;
   private final Queue<UnservedQuery> waiting = new ArrayBlockingQueue<>(MOST_WAITING);
 
   /** The hashes of cases. One that is repeated would lead to the same choice. */
@@ -49,6 +48,7 @@ public final class ProjectionAdvisor {
           .build();
 
   public ProjectionAdvisor(Catalog catalog, CatalogView view, ProjectionSettings settings) {
+    budget = new ProjectionBudget(catalog, view, settings);
     this.catalog = catalog;
     this.view = view;
     this.settings = settings;
@@ -85,7 +85,7 @@ public final class ProjectionAdvisor {
       int hash = new Case(run.version().getUploadId(), run.query().text(), run.known()).hashCode();
       if (considered.asMap().putIfAbsent(hash, true) == null) {
         try {
-          wantedBy(run).ifPresent(catalog::addProjection);
+          addFor(run);
         } catch (SpinecutException e) {
           LOG.info("no projection was added to {}: {}", run.version().getDocument(), e.code());
         }
@@ -93,26 +93,33 @@ public final class ProjectionAdvisor {
     }
   }
 
-  /** The first alternative that hasn't been tried, unless an earlier one is yet to show its use. */
-  private static Optional<ProjectionEntry> wantedBy(UnservedQuery run) {
-    for (Definition definition : run.query().wantedProjections()) {
-      ProjectionEntry known =
-          run.known().stream()
-              .filter(it -> it.getId().equals(definition.id()) && !mayReturn(it))
-              .findFirst()
-              .orElse(null);
-      if (known == null && KeyLiterals.areHarmless(definition, run.query())) {
-        return Optional.of(
-            entryOf(run.version().getDocument(), definition)
-                .setAutomatic(true)
-                .setQueryNanos(run.taskNanos())
-                .build());
-      }
-      if (known != null && !isNoUse(known, run.version())) {
-        break;
+  private void addFor(UnservedQuery run) {
+    List<Definition> wanted =
+        run.query().wantedProjections().stream()
+            .filter(it -> KeyLiterals.areHarmless(it, run.query()))
+            .toList();
+    if (wanted.isEmpty()) {
+      return;
+    }
+    String document = run.version().getDocument();
+    List<String> tried =
+        run.known().stream()
+            .filter(it -> it.getSourceVersion() == run.version().getNumber())
+            .map(ProjectionEntry::getId)
+            .toList();
+    // The view may lack what the query before this one has led to.
+    List<ProjectionEntry> known = catalog.projections(document);
+    long now = System.currentTimeMillis();
+    if (new NextProjection(known, tried, now).among(wanted).orElse(null)
+        instanceof NextProjection.Choice(Definition definition, List<ProjectionEntry> replaced)) {
+      long nanos = run.taskNanos() + replaced.stream().mapToLong(it -> it.getQueryNanos()).sum();
+      if (!replaced.isEmpty() || budget.admits(known, nanos, now)) {
+        var _ =
+            catalog.addProjection(
+                entryOf(document, definition).setAutomatic(true).setQueryNanos(nanos).build());
+        budget.dropReplaced(catalog.projections(document));
       }
     }
-    return Optional.empty();
   }
 
   /** What the catalog is asked to add. */
@@ -122,15 +129,5 @@ public final class ProjectionAdvisor {
         .setId(definition.id())
         .setRows(definition.rowsText())
         .setKey(definition.keyText());
-  }
-
-  private static boolean mayReturn(ProjectionEntry entry) {
-    return entry.getShelvedUntil() != 0 && entry.getShelvedUntil() < System.currentTimeMillis();
-  }
-
-  /** A user who has dropped one doesn't want its like either. */
-  private static boolean isNoUse(ProjectionEntry entry, Version read) {
-    return ProjectionState.of(entry) == ProjectionState.FAILED
-        || entry.getSourceVersion() == read.getNumber();
   }
 }

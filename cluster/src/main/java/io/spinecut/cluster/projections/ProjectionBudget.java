@@ -17,6 +17,9 @@ public final class ProjectionBudget {
   /** The catalog takes a few more, so that a new one can be built and weighed against these. */
   private static final int MOST_AUTOMATIC = 8;
 
+  /** With less of the budget left, a new one is likely to push another out. */
+  private static final double LEAST_ROOM = 0.15;
+
   private static final Duration SHELVED = Duration.ofDays(1);
 
   /** A new one counts as this old, since one query says little of how often it will be read. */
@@ -37,14 +40,17 @@ public final class ProjectionBudget {
     view.projections().stream().map(ProjectionEntry::getDocument).distinct().forEach(this::enforce);
   }
 
-  /** Returns whether it was past its budget. */
+  /** Returns whether it gave any up. */
   public synchronized boolean enforce(String document) {
     long now = System.currentTimeMillis();
-    if (excess(view.projections(document), percent, now).isEmpty()) {
+    List<ProjectionEntry> seen = view.projections(document);
+    if (excess(seen, percent, now).isEmpty() && replaced(seen).isEmpty()) {
       return false;
     }
     // The view's counts of uses are old.
-    for (ProjectionEntry entry : excess(catalog.projections(document), percent, now)) {
+    List<ProjectionEntry> all = catalog.projections(document);
+    dropReplaced(all);
+    for (ProjectionEntry entry : excess(all, percent, now)) {
       catalog.shelveProjection(
           document,
           entry.getId(),
@@ -55,21 +61,66 @@ public final class ProjectionBudget {
     return true;
   }
 
-  /** The automatic ones that don't fit beside those which save more a byte. */
-  static List<ProjectionEntry> excess(List<ProjectionEntry> all, long percent, long now) {
-    List<ProjectionEntry> built =
+  /** They can be chosen again at once, should the wider one fail. */
+  void dropReplaced(List<ProjectionEntry> all) {
+    replaced(all)
+        .forEach(it -> catalog.shelveProjection(it.getDocument(), it.getId(), Duration.ZERO, ""));
+  }
+
+  /**
+   * The automatic ones that a wider one stands for. One that was begun stays till that is ready.
+   */
+  static List<ProjectionEntry> replaced(List<ProjectionEntry> all) {
+    List<ProjectionEntry> automatic =
+        all.stream().filter(it -> it.getAutomatic() && it.getShelvedUntil() == 0).toList();
+    return automatic.stream()
+        .filter(it -> automatic.stream().anyMatch(wider -> replaces(wider, it)))
+        .toList();
+  }
+
+  private static boolean replaces(ProjectionEntry wider, ProjectionEntry entry) {
+    return !wider.getId().equals(entry.getId())
+        && ((entry.getBegunAt() == 0 && entry.getSourceVersion() == 0)
+            || ProjectionState.of(wider) == ProjectionState.READY)
+        && NextProjection.definitionOf(wider).includes(NextProjection.definitionOf(entry));
+  }
+
+  /** Whether one for a query of so much task time is worth its build, beside those there are. */
+  boolean admits(List<ProjectionEntry> all, long queryNanos, long now) {
+    return admits(all, percent, queryNanos, now);
+  }
+
+  /** If the budget is full, it has to save more than one of those. */
+  static boolean admits(List<ProjectionEntry> all, long percent, long queryNanos, long now) {
+    List<ProjectionEntry> automatic =
+        all.stream().filter(it -> it.getAutomatic() && it.getShelvedUntil() == 0).toList();
+    double used = (double) all.stream().mapToLong(ProjectionBudget::bytesOf).sum();
+    var wanted = ProjectionEntry.newBuilder().setQueryNanos(queryNanos).setAddedAt(now).build();
+    return (automatic.size() < MOST_AUTOMATIC && used <= (1 - LEAST_ROOM) * budgetOf(all, percent))
+        || automatic.stream().anyMatch(it -> saving(it, now) < saving(wanted, now));
+  }
+
+  private static double budgetOf(List<ProjectionEntry> all, long percent) {
+    long stored =
         all.stream()
             .filter(ProjectionEntry::hasSource)
-            .sorted(
-                Comparator.comparing(ProjectionEntry::getAutomatic)
-                    .thenComparingDouble(it -> -worth(it, now)))
-            .toList();
-    long stored =
-        built.stream()
             .mapToLong(it -> VersionInfo.of(it.getSource()).storedBytes())
             .max()
             .orElse(0);
-    double room = (double) stored * (double) percent / 100;
+    return (double) stored * (double) percent / 100;
+  }
+
+  /** The automatic ones that don't fit beside those which save more a byte. */
+  static List<ProjectionEntry> excess(List<ProjectionEntry> all, long percent, long now) {
+    List<ProjectionEntry> replaced = replaced(all);
+    List<ProjectionEntry> built =
+        all.stream()
+            .filter(it -> it.hasSource() && !replaced.contains(it))
+            .sorted(
+                Comparator.comparing(ProjectionEntry::getAutomatic)
+                    .thenComparingDouble(it -> -saving(it, now) / (double) bytesOf(it)))
+            .toList();
+    double room = budgetOf(all, percent);
     int places = MOST_AUTOMATIC;
     List<ProjectionEntry> excess = new ArrayList<>();
     for (ProjectionEntry entry : built) {
@@ -84,11 +135,11 @@ public final class ProjectionBudget {
     return excess;
   }
 
-  /** The task time that it saves, for each byte and for the time that it has been there. */
-  private static double worth(ProjectionEntry entry, long now) {
+  /** The task time that it saves, for the time that it has been there. */
+  private static double saving(ProjectionEntry entry, long now) {
     long age = Math.max(0, now - entry.getAddedAt()) + LEAST_AGE.toMillis();
     double saved = (double) entry.getQueryNanos() * (double) (entry.getUses() + 1);
-    return saved / (double) age / (double) bytesOf(entry);
+    return saved / (double) age;
   }
 
   /** Of one copy of its build, or 0. */

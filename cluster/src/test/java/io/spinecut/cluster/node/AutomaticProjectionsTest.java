@@ -119,6 +119,25 @@ class AutomaticProjectionsTest {
   }
 
   @Test
+  void oneHasJustWhatItsQueriesReadAndIsWidenedForTheNext() {
+    store("widened", events(2_000, 400));
+    String filtered = "count(distinct-values(/json/_[n > 5]/user))";
+    var _ = readBy("widened", USERS);
+    assertThat(settled("widened").findValuesAsText("rows")).containsExactly("/json/_[.]");
+    assertThat(readBy("widened", filtered)).isEmpty();
+    JsonNode wider = settled("widened");
+    assertThat(wider.findValuesAsText("rows")).containsExactly("/json/_[n]");
+
+    var _ = readBy("widened", "count(distinct-values(/json/_[text != 'a']/user))");
+    assertThat(settled("widened").findValuesAsText("failure"))
+        .singleElement()
+        .asString()
+        .contains("text is too long");
+    assertThat(readBy("widened", USERS)).containsExactly(wider.at("/0/id"));
+    assertThat(readBy("widened", filtered)).containsExactly(wider.at("/0/id"));
+  }
+
+  @Test
   void aSmallDocumentGetsNone() {
     store("small", events(100, 400));
     var _ = readBy("small", USERS);
@@ -145,14 +164,16 @@ class AutomaticProjectionsTest {
     assertThat(failed.at("/0/failure").asText()).contains("several types");
     store("mixed", events(2_000, 400));
     var _ = readBy("mixed", USERS);
-    assertThat(listed("mixed").path(0)).isEqualTo(failed.path(0));
+    assertThat(listed("mixed")).contains(failed.path(0));
   }
 
   @Test
   void thosePastTheBudgetAreGivenUpButAUsersOwnIsNot() {
     store("narrow", events(5_000, 100));
+    String query = "count(distinct-values(/json/_[text != 'a']/user))";
+    var _ = readBy("narrow", query);
+    assertThat(settled("narrow")).hasSize(1);
     admin.post(pathOf("narrow"), Map.of("rows", "/json/_", "key", "n")).expect(200);
-    var _ = readBy("narrow", USERS);
     assertThat(settled("narrow"))
         .hasSize(2)
         .allSatisfy(it -> {
@@ -162,5 +183,7 @@ class AutomaticProjectionsTest {
             assertThat(it.path("state").asText()).isEqualTo("ready");
           }
         });
+    var _ = readBy("narrow", "count(distinct-values(/json/_/text))");
+    assertThat(settled("narrow")).hasSize(2);
   }
 }

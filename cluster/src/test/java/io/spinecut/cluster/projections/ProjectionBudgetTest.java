@@ -42,6 +42,8 @@ class ProjectionBudgetTest {
   private static ProjectionEntry.Builder built(String id, long bytes, long uses) {
     return ProjectionEntry.newBuilder()
         .setId(id)
+        .setRows("//" + id)
+        .setKey("k")
         .setAutomatic(true)
         .setQueryNanos(1_000)
         .setAddedAt(NOW)
@@ -73,6 +75,24 @@ class ProjectionBudgetTest {
   void aUsersOwnCountsButStays() {
     assertThat(excess(built("busy", 10, 999), built("own", 150, 0).setAutomatic(false)))
         .containsExactly("busy");
+  }
+
+  @Test
+  void aFullBudgetAdmitsOnlyWhatSavesMore() {
+    assertThat(ProjectionBudget.admits(List.of(built("a", 80, 0).build()), 100, 1, NOW)).isTrue();
+    List<ProjectionEntry> full = List.of(built("a", 90, 0).build());
+    assertThat(ProjectionBudget.admits(full, 100, 999, NOW)).isFalse();
+    assertThat(ProjectionBudget.admits(full, 100, 1_001, NOW)).isTrue();
+  }
+
+  @Test
+  void aNarrowerOneStaysUntilTheWiderIsReadyAndThenTakesNoRoom() {
+    var narrow = built("narrow", 60, 9).setRows("//p[a]").setLatestVersion(1).setSourceVersion(1);
+    var wide = built("wide", 70, 0).setRows("//p[a][b]").setLatestVersion(1);
+    assertThat(ProjectionBudget.replaced(List.of(narrow.build(), wide.build()))).isEmpty();
+    assertThat(ProjectionBudget.replaced(List.of(narrow.build(), wide.setSourceVersion(1).build())))
+        .containsExactly(narrow.build());
+    assertThat(excess(narrow, wide)).isEmpty();
   }
 
   @Test
