@@ -18,7 +18,10 @@ from machines import Machine, epoch_seconds, percentages, print_use, quantile
 
 Amounts = defaultdict[str, float]
 
-LINE = re.compile(r"(\S+) DEBUG TimingLog - query=\S*/(\S+) (.*) (call|superstep)$")
+# A query is named USER/ID, with /projection added where it reads one.
+LINE = re.compile(
+    r"(\S+) DEBUG TimingLog - query=\S*?/([^/\s]+)(?:/projection)? (.*) (call|superstep)$"
+)
 ROUNDS = {"Round": "merging rounds", "ForwardingRound": "forwarding", "Broadcasts": "broadcasts"}
 MAIN, OTHER = "longest pass", "other passes"
 CLASSES = ("all", "few keys", "text search", "many keys", "joins")

@@ -20,6 +20,7 @@ Sample = dict[str, Any]
 # What a thread does, by the start of its name. The first match counts.
 THREADS = {
     "tasks": r"task$|merge|query",
+    "background tasks": r"background",
     "ingest": r"ingest",
     "reading ahead": r"read-ahead",
     "calls and TLS": r"grpc|rpc|runs|task-batches|ForkJoinPool|trunk|scheduler|Jetty|qtp",

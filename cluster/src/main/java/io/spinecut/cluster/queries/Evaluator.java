@@ -9,7 +9,6 @@ import io.spinecut.query.Query;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.Layout;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Gets a query's versions ready. */
@@ -21,13 +20,12 @@ public interface Evaluator {
       ResultGuard guard,
       @Nullable Exchanger exchanger,
       @Nullable ProjectionChooser projections) {
-    private static final Duration BACKGROUND_SETBACK = Duration.ofMinutes(1);
 
     /** The cluster's own work gives way to users' queries. */
     void chargeTo(String user) {
       executor.chargeTo(user);
       if (user.equals(QueryService.PROJECTING_USER)) {
-        executor.yieldFor(BACKGROUND_SETBACK);
+        executor.runInBackground();
       }
     }
 

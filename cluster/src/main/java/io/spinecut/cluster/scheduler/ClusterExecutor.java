@@ -207,6 +207,14 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
     job.user = user;
   }
 
+  /**
+   * Its tasks take only the time that queries leave, or a tenth if they leave none. They go to
+   * another copy only if a worker fails.
+   */
+  public void runInBackground() {
+    job.background = true;
+  }
+
   /** Lets the queries that start within this time after it go first. It may be negative. */
   public void yieldFor(Duration setback) {
     job.setbackNanos = setback.toNanos();

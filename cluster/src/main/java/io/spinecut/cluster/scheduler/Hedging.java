@@ -34,6 +34,9 @@ final class Hedging {
 
   private static final int LEAST_SAMPLE = 3;
 
+  /** A background task is taken for stuck after this many times {@link HedgePolicy#giveUp}. */
+  private static final int STUCK_IN_BACKGROUND = 12;
+
   /**
    * A helper takes on what it can do in this share of the time left. Its caches are cold, and
    * others will soon be idle too.
@@ -84,6 +87,9 @@ final class Hedging {
         > policy.giveUp().toNanos()) {
       return Lateness.HOPELESS;
     }
+    if (call.run.job.background) {
+      return judgeInBackground(call, silence);
+    }
     boolean matters = silence > bearableSilence(call, now - silence);
     if (matters && silence > Math.max(policy.lost().toNanos(), 8 * usual)) {
       return Lateness.LOST;
@@ -100,6 +106,15 @@ final class Hedging {
       return Lateness.SLOW;
     }
     return isBehind(call, running, now) ? Lateness.BEHIND : Lateness.ON_TIME;
+  }
+
+  /** Its tasks stand still whenever queries run, and only a failure is worth their repeating. */
+  private Lateness judgeInBackground(Call call, long silence) {
+    long patience = policy.giveUp().toNanos();
+    if (silence > patience / 2) {
+      return Lateness.LOST;
+    }
+    return call.stalledNanos > STUCK_IN_BACKGROUND * patience ? Lateness.SLOW : Lateness.ON_TIME;
   }
 
   /**

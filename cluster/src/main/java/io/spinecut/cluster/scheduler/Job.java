@@ -1,6 +1,7 @@
 package io.spinecut.cluster.scheduler;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** What the scheduler keeps about a query from one superstep to the next. */
@@ -14,15 +15,27 @@ public final class Job {
 
   volatile String user = "";
 
+  /** Nobody waits for it. See {@link ClusterExecutor#runInBackground}. */
+  volatile boolean background;
+
   final CallEnds callEnds;
+
+  /** What its supersteps so far took of the mean worker that had a part in them. */
+  final AtomicLong servedNanos;
 
   private @Nullable WorkerState[] lastWorkers = {};
 
   public Job(String queryId, Locations locations, long startNanos) {
-    this(queryId, locations, startNanos, new CallEnds());
+    this(queryId, locations, startNanos, new CallEnds(), new AtomicLong());
   }
 
-  private Job(String queryId, Locations locations, long startNanos, CallEnds callEnds) {
+  private Job(
+      String queryId,
+      Locations locations,
+      long startNanos,
+      CallEnds callEnds,
+      AtomicLong servedNanos) {
+    this.servedNanos = servedNanos;
     this.callEnds = callEnds;
     this.queryId = queryId;
     this.locations = locations;
@@ -31,9 +44,10 @@ public final class Job {
 
   /** The same query, with the same place in line. */
   Job on(Locations elsewhere) {
-    Job job = new Job(queryId, elsewhere, startNanos, callEnds);
+    Job job = new Job(queryId, elsewhere, startNanos, callEnds, servedNanos);
     job.setbackNanos = setbackNanos;
     job.user = user;
+    job.background = background;
     return job;
   }
 

@@ -14,10 +14,10 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Holds a worker's ingest and repairs back while queries fill half of its task threads. Flow
- * control passes the wait on to the coordinator and the uploader, whom no thread priority here
- * could reach. A coordinator has one too, for the uploads that pass through it: one is enough to
- * fill two cores.
+ * Holds a worker's ingest, repairs and background tasks back while queries fill half of its task
+ * threads. Flow control passes the wait on to the coordinator and the uploader, whom no thread
+ * priority here could reach. A coordinator has one too, for the uploads that pass through it: one
+ * is enough to fill two cores.
  *
  * <p>As an interceptor it holds back each message that a service receives, and each call that a
  * channel starts. Both must be on threads that may block.
@@ -27,6 +27,7 @@ public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
   private final Condition clear = lock.newCondition();
   private final Holdup holdup = new Holdup(System.nanoTime());
   private boolean busy;
+  private volatile boolean mayHoldBack;
   private int claims;
 
   /** A query's hold on the way. */
@@ -59,6 +60,7 @@ public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
     lock.lock();
     try {
       busy = isBusy;
+      mayHoldBack = true;
       holdup.setBusy(isBusy, System.nanoTime());
       if (!isBusy) {
         clear.signalAll();
@@ -68,13 +70,22 @@ public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
     }
   }
 
-  /** Call it about once a millisecond of work, holding nothing that a task needs. */
+  /** Whether {@link #giveWay} is worth calling. It costs one read. */
+  boolean mayHoldBack() {
+    return mayHoldBack;
+  }
+
+  /** Call it at least once a millisecond of work, holding nothing that a task needs. */
   public void giveWay() {
+    if (!mayHoldBack) {
+      return;
+    }
     lock.lock();
     try {
       for (long wait; (wait = holdup.nanosLeft(System.nanoTime())) > 0; ) {
         var _ = clear.awaitNanos(wait);
       }
+      mayHoldBack = busy;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {

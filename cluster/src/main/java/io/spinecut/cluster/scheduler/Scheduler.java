@@ -88,7 +88,7 @@ public final class Scheduler {
     }
     run.batchNanos = batchNanos(run);
     running.add(run);
-    hedging.earn(run.slots.length);
+    hedging.earn(run.job.background ? 0 : run.slots.length);
     for (Share share : run.shares.values()) {
       Call call = share.firstCall;
       if (call != null) {
@@ -105,7 +105,9 @@ public final class Scheduler {
     long now = clock.getAsLong();
     SuperstepRun run = call.run;
     call.share.worker.suspect = false;
-    call.share.worker.busy = batch.busy();
+    if (!run.job.background) {
+      call.share.worker.busy = batch.busy();
+    }
     if (!call.everHeard || !batch.outcomes().isEmpty()) {
       call.share.worker.moved(now);
     }
@@ -333,7 +335,7 @@ public final class Scheduler {
     call.share.stats.setNanos(now - call.run.startNanos);
     if (call.run.open.remove(call)) {
       call.share.openCalls--;
-      call.share.worker.openCalls--;
+      call.share.worker.openCalls -= call.run.job.background ? 0 : 1;
       if (call.reported == 0) {
         // It was not merely late.
         call.run.relieved -= call.relieved;
@@ -413,7 +415,7 @@ public final class Scheduler {
   /** Ends an event: sends the calls that it made, or winds the superstep up. */
   private void settle(SuperstepRun run, long now) {
     if (!run.result().isDone() && run.filled == run.slots.length) {
-      if (policy.learnsSpeeds()) {
+      if (policy.learnsSpeeds() && !run.job.background) {
         run.learnSpeeds(now);
       }
       run.complete(now);
@@ -425,7 +427,7 @@ public final class Scheduler {
       for (Call call : unsent.values()) {
         run.open.add(call);
         call.share.openCalls++;
-        call.share.worker.openCalls++;
+        call.share.worker.openCalls += run.job.background ? 0 : 1;
         network.send(call);
       }
     }

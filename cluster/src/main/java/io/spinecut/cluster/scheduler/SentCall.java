@@ -111,6 +111,8 @@ final class SentCall {
     return TaskRequest.newBuilder()
         .setQueryId(job.queryId())
         .setUser(job.user)
+        .setEarlierNanos(job.servedNanos.get())
+        .setBackground(job.background)
         .setUpload(job.locations().upload())
         .setSender(name.getSender())
         .setNumber(name.getNumber())

@@ -87,7 +87,7 @@ final class ServedCall {
     held = !session.isReady();
     unended = all.size();
     unsent = all.size();
-    TaskService.Call call = engine.begin(request.getUpload(), all, sharedBytes, over::isDone);
+    TaskService.Call call = engine.begin(request.getUpload(), all, sharedBytes, this::poll);
     pool.with(queue -> {
       if (!over.isDone()) {
         shared = sharedBytes;
@@ -95,8 +95,17 @@ final class ServedCall {
         begun = call;
         entry = queue.add(this, request.getUser(), all.size(), sinceNanos, System.nanoTime());
         entry.held = held;
+        entry.earlierNanos = request.getEarlierNanos();
       }
     });
+  }
+
+  /** Returns whether the call is over. */
+  private boolean poll() {
+    if (!over.isDone()) {
+      TaskPool.yieldIfAsked();
+    }
+    return over.isDone();
   }
 
   void end() {
@@ -150,11 +159,13 @@ final class ServedCall {
     clock.start();
     List<Result> results = new ArrayList<>(turn.count());
     long nanos = 0;
+    var _ = poll();
+    long before = pool.ownNanos(turn);
     do {
       results.add(execute(turn.task() + results.size()));
       nanos += results.getLast().getNanos();
     } while (results.size() < turn.count() && nanos < 2 * TaskQueue.TURN_NANOS);
-    double own = pool.ownPart(turn);
+    double own = (double) (pool.ownNanos(turn) - before) / Math.max(1, nanos);
     if (own < 1) {
       results.replaceAll(it -> it.toBuilder().setNanos((long) (own * it.getNanos())).build());
     }

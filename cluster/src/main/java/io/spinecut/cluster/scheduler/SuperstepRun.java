@@ -179,6 +179,8 @@ public final class SuperstepRun {
   /** Hands over the results, or the error of the first task that has one. */
   void complete(long now) {
     endNanos = now;
+    long served = shares.values().stream().mapToLong(it -> it.measuredNanos / it.threads).sum();
+    job.servedNanos.addAndGet(served / Math.max(1, firstCalls));
     List<byte[]> outputs = new ArrayList<>(slots.length);
     for (Slot slot : slots) {
       switch (slot.outcome) {

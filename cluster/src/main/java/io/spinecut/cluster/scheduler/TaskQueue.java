@@ -1,10 +1,13 @@
 package io.spinecut.cluster.scheduler;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,30 +15,42 @@ import org.jspecify.annotations.Nullable;
  * time.
  *
  * <p>A user who has had more than his share goes after all others: see {@link Usage}. Otherwise
- * calls are served in the order of their queries' starts. Every worker sees the same order, so
- * equal queries finish one after another instead of all late. There are three exceptions. A new
- * call runs one task at once, to learn what its tasks cost. A call with next to nothing left goes
- * first, and then the light ones, which together delay the others little. And a call that has had
- * much time and needs much more counts as having started later, in proportion, so that short
- * queries overtake it and yet its turn always comes. An estimate alone never sets a call back: one
- * task that met a pause would, and nothing would then correct it.
+ * calls are served in the order of their queries' starts, on which all workers agree, so equal
+ * queries finish one after another instead of all late. A query that needs much work, in all its
+ * passes together, counts as having started later in proportion. So short ones overtake it, and yet
+ * its turn always comes. A new call runs one task at once, to learn what its tasks cost. A call
+ * with next to nothing left goes first, and then the light ones, which together delay the others
+ * little.
  *
  * <p>None of that may starve a call. Once others have passed the oldest for a second, it gets a
  * fifth of the worker, whoever its user is.
  *
- * <p>A task can't be preempted. So while every thread is held by a long task, a few more may run
- * the tasks of calls that aren't known to be long. And a task that waits for the disk lends its
- * place to calls whose data is in memory. One that waits for other workers lends it to any call.
+ * <p>A call whose tasks aren't known to be long preempts a task of one that it comes before. A task
+ * that waits for the disk lends its place to calls whose data is in memory, and one that waits for
+ * other workers to any call.
  */
 final class TaskQueue<C> {
   static final long LONG_TASK_NANOS = 20_000_000;
   private static final long LITTLE_WORK_NANOS = 5_000_000;
   private static final long LIGHT_WORK_NANOS = 30_000_000;
   private static final long LIGHT_LEAD_NANOS = 60_000_000_000L;
-  private static final long MUCH_WORK_NANOS = 1_000_000_000;
-  private static final long MUCH_SPENT_NANOS = 500_000_000;
   private static final long DEFERRAL_NANOS = 200_000_000;
+
+  /** A query keeps its place in line while it needs no more than this of a worker. */
+  private static final long MUCH_WORK_NANOS = 300_000_000;
+
+  /** It counts as having started later by this many times the rest. */
   private static final int WEIGHT_OF_WORK = 10;
+
+  /**
+   * A call's work counts for at most this many times what it has had. One task that met a pause
+   * would otherwise set it far back, and nothing would then correct that.
+   */
+  private static final int MOST_EXTRAPOLATION = 4;
+
+  /** A shorter task is waited for. */
+  private static final long PREEMPTIBLE_NANOS = 4_000_000;
+
   private static final long FREE_PASSING_NANOS = 1_000_000_000;
 
   /** A new call gets this much at once. Its first task runs on cold caches, and says little. */
@@ -47,7 +62,7 @@ final class TaskQueue<C> {
   /** A thread takes about this much work at once, so that quick tasks share the cost of a turn. */
   static final long TURN_NANOS = 500_000;
 
-  /** A task that waits keeps its memory, so only a few places are lent. */
+  /** A task that waits keeps its memory, so only a few places are lent or preempted. */
   private static final int MOST_LENT = 3;
 
   private static final long FORGETTING_NANOS = 10_000_000_000L;
@@ -59,17 +74,22 @@ final class TaskQueue<C> {
     /** While this is set, none of its tasks starts. */
     boolean held;
 
+    /** What its query's earlier supersteps took of a worker. */
+    long earlierNanos;
+
     private final Usage user;
     private final int tasks;
     private final long sinceNanos;
     private final BitSet own = new BitSet();
     private final BitSet deferred = new BitSet();
+    private final Deque<Turn<C>> preempted = new ArrayDeque<>();
     private volatile boolean urgent;
     private boolean dropped;
+    private boolean listed;
     private int started;
     private int ended;
     private long spentNanos;
-    private long firstStartNanos;
+    private long runningNanos;
     private long firstTaskNanos;
     private int reading;
     private long readingSinceNanos;
@@ -100,22 +120,19 @@ final class TaskQueue<C> {
       return urgent;
     }
 
-    private Turn<C> start(int threads, Claim claim, long now, long sharedNanos) {
+    private Turn<C> start(int threads) {
       BitSet from = own.isEmpty() ? deferred : own;
       int task = from.nextSetBit(0);
       // Turns shrink toward the end, so that the threads end together.
       long wanted =
           ended == 0 || own.isEmpty()
               ? 1
-              : Math.min(TURN_NANOS / (1 + taskNanos(now)), (tasks - started) / (2 * threads));
+              : Math.min(TURN_NANOS / (1 + taskNanos()), (tasks - started) / (2 * threads));
       int count = Math.clamp(wanted, 1, from.nextClearBit(task) - task);
       from.clear(task, task + count);
       urgent |= own.isEmpty() && !deferred.isEmpty();
-      if (started == 0) {
-        firstStartNanos = now;
-      }
       started += count;
-      return new Turn<>(this, task, count, claim, now, sharedNanos);
+      return new Turn<>(this, task, count);
     }
 
     private void giveBack(int from, int to) {
@@ -128,17 +145,22 @@ final class TaskQueue<C> {
       return 2 * (readNanos + reading * (now - readingSinceNanos)) > spentNanos;
     }
 
-    private boolean isLight(int threads) {
-      long each = ended > 1 ? (spentNanos - firstTaskNanos) / (ended - 1) : spentNanos;
-      return ended > 0 && (spentNanos < TRIAL_NANOS || each * tasks <= LIGHT_WORK_NANOS * threads);
+    private boolean hasWork() {
+      return !dropped && (started < tasks || !preempted.isEmpty());
     }
 
-    private boolean isLong(long now) {
-      return taskNanos(now) >= LONG_TASK_NANOS;
+    private boolean hasOnlyDeferred() {
+      return own.isEmpty() && !deferred.isEmpty() && preempted.isEmpty();
     }
 
-    private long taskNanos(long now) {
-      return ended > 0 ? spentNanos / ended : started > 0 ? now - firstStartNanos : 0;
+    private boolean isLong() {
+      return taskNanos() >= LONG_TASK_NANOS;
+    }
+
+    /** The first task also prepares the plan, so it counts only until another has ended. */
+    private long taskNanos() {
+      long mean = ended > 1 ? (spentNanos - firstTaskNanos) / (ended - 1) : spentNanos;
+      return Math.max(mean, runningNanos / Math.max(1, started - ended));
     }
   }
 
@@ -151,24 +173,53 @@ final class TaskQueue<C> {
   }
 
   /** {@code count} tasks from {@code task} on, for one thread. */
-  record Turn<C>(
-      Entry<C> entry, int task, int count, Claim claim, long startNanos, long sharedAtStart) {}
+  static final class Turn<C> {
+    private final Entry<C> entry;
+    private final int task;
+    private final int count;
+    private Claim claim = Claim.OLDEST;
+    private volatile boolean preempted;
+    private boolean paused;
+    private boolean reading;
+    private boolean fetching;
+    private long resumedNanos;
+
+    /** Without its pauses. */
+    private long ranNanos;
+
+    /** The same, less what it lost to turns beyond the threads. */
+    private double ownNanos;
+
+    private Turn(Entry<C> entry, int task, int count) {
+      this.entry = entry;
+      this.task = task;
+      this.count = count;
+    }
+
+    Entry<C> entry() {
+      return entry;
+    }
+
+    int task() {
+      return task;
+    }
+
+    int count() {
+      return count;
+    }
+
+    /** Whether another has its place, so that it should pause. Any thread may ask. */
+    boolean isPreempted() {
+      return preempted;
+    }
+  }
 
   private final int threads;
   private final List<Entry<C>> waiting = new ArrayList<>();
   private final List<Turn<C>> running = new ArrayList<>();
   private final Map<String, Usage> users = new HashMap<>();
 
-  /** How many of the running turns wait for the disk. */
-  private int reading;
-
-  /** How many wait for other workers. */
-  private int fetching;
-
-  /** The time that a turn which had always run would have lost to turns beyond the threads. */
-  private long sharedNanos;
-
-  private long sharedUntilNanos;
+  private long accountedNanos;
   private long movedNanos;
   private long forgotNanos;
 
@@ -185,31 +236,61 @@ final class TaskQueue<C> {
   }
 
   /** A running task begins to wait for the disk, or has ended that. */
-  void setReading(Entry<C> entry, boolean isReading, long now) {
+  void setReading(Turn<C> turn, boolean isReading, long now) {
+    Entry<C> entry = turn.entry;
     entry.readNanos += entry.reading * (now - entry.readingSinceNanos);
     entry.readingSinceNanos = now;
     entry.reading += isReading ? 1 : -1;
-    reading += isReading ? 1 : -1;
+    turn.reading = isReading;
   }
 
   /** A running task begins to wait for other workers, or has ended that. */
-  void setFetching(boolean isFetching) {
-    fetching += isFetching ? 1 : -1;
+  void setFetching(Turn<C> turn, boolean isFetching) {
+    turn.fetching = isFetching;
+  }
+
+  /** A running task pauses for others, or goes on. */
+  void setPaused(Turn<C> turn, boolean isPaused, long now) {
+    account(now);
+    turn.paused = isPaused;
   }
 
   /** The part of a running turn's time that is its own. All parts add up to the threads' time. */
-  double ownPart(Turn<C> turn, long now) {
-    return 1
-        - (double) (sharedNanos(now) - turn.sharedAtStart) / Math.max(1, now - turn.startNanos);
+  long ownNanos(Turn<C> turn, long now) {
+    account(now);
+    return (long) turn.ownNanos;
   }
 
-  /** It must be called before the running turns change. */
-  private long sharedNanos(long now) {
-    if (running.size() > threads) {
-      sharedNanos += (now - sharedUntilNanos) * (running.size() - threads) / running.size();
+  /** Charges the running turns up to now. It must be called before they change. */
+  private void account(long now) {
+    long nanos = now - accountedNanos;
+    accountedNanos = now;
+    int sharing = count(turn -> !turn.paused);
+    double own = (double) nanos * Math.min(threads, sharing) / Math.max(1, sharing);
+    for (Turn<C> turn : running) {
+      if (!turn.paused) {
+        turn.ranNanos += nanos;
+        turn.entry.runningNanos += nanos;
+        turn.ownNanos += own;
+        charge(turn, (long) (own / threads), now);
+      }
     }
-    sharedUntilNanos = now;
-    return sharedNanos;
+  }
+
+  private void charge(Turn<C> turn, long workerNanos, long now) {
+    if (turn.claim != Claim.OWED) {
+      turn.entry.user.charge((double) workerNanos, now);
+    }
+    long passed = workerNanos * (turn.claim == Claim.PASSES_THE_OLDEST ? 1 : -WEIGHT_OF_OLDEST);
+    passedNanos = Math.clamp(passedNanos + passed, 0, 2 * FREE_PASSING_NANOS);
+  }
+
+  private int count(Predicate<Turn<C>> counts) {
+    int count = 0;
+    for (Turn<C> turn : running) {
+      count += counts.test(turn) ? 1 : 0;
+    }
+    return count;
   }
 
   /** {@code tasks} is at least 1. */
@@ -220,167 +301,199 @@ final class TaskQueue<C> {
     }
     Usage usage = users.computeIfAbsent(user, _ -> new Usage(now));
     Entry<C> entry = new Entry<>(call, usage, tasks, sinceNanos);
-    join(entry);
+    list(entry);
     return entry;
   }
 
-  /** Drops the tasks that have not started. */
+  /** Drops the tasks that have not started. Preempted ones go on, to learn that they are to end. */
   void remove(Entry<C> entry) {
     entry.dropped = true;
-    leave(entry);
+    entry.preempted.forEach(turn -> turn.preempted = false);
+    entry.preempted.clear();
+    list(entry);
   }
 
-  private void join(Entry<C> entry) {
-    waiting.add(entry);
-    entry.user.waitingCalls++;
-  }
-
-  private void leave(Entry<C> entry) {
-    if (waiting.remove(entry)) {
-      entry.user.waitingCalls--;
+  /** Keeps a call among the waiting ones for as long as it has a task to start or resume. */
+  private void list(Entry<C> entry) {
+    if (entry.hasWork() != entry.listed) {
+      entry.listed = !entry.listed;
+      var _ = entry.listed ? waiting.add(entry) : waiting.remove(entry);
+      entry.user.waitingCalls += entry.listed ? 1 : -1;
     }
   }
 
-  /** The task to start now, if any may. */
+  /** The turn to start now, if any may. Running ones may be preempted or resumed meanwhile. */
   @Nullable Turn<C> next(long now) {
-    if (!hasThread(now)) {
-      return null;
-    }
-    Entry<C> best = null;
-    Entry<C> oldest = null;
-    double leastExcess = Double.POSITIVE_INFINITY;
-    double bestRank = Double.POSITIVE_INFINITY;
-    for (Entry<C> entry : waiting) {
-      if (entry.held) {
-        continue;
+    account(now);
+    while (!waiting.isEmpty()) {
+      Places places = new Places(now);
+      Entry<C> best = null;
+      Entry<C> oldest = null;
+      for (Entry<C> entry : waiting) {
+        if (entry.held && entry.preempted.isEmpty()) {
+          continue;
+        }
+        if (!entry.hasOnlyDeferred() && (oldest == null || entry.sinceNanos < oldest.sinceNanos)) {
+          oldest = entry;
+        }
+        if (places.admit(entry) && (best == null || precedes(entry, best, now))) {
+          best = entry;
+        }
       }
-      if (!entry.own.isEmpty() && (oldest == null || entry.sinceNanos < oldest.sinceNanos)) {
-        oldest = entry;
+      Claim claim = oldest == null || oldest.equals(best) ? Claim.OLDEST : Claim.PASSES_THE_OLDEST;
+      if (oldest != null && claim != Claim.OLDEST && isOwed(oldest, places)) {
+        claim = Claim.OWED;
+        best = oldest;
       }
-      double excess = entry.user.excess(now);
-      if (excess > leastExcess || !hasThreadFor(entry, now)) {
-        continue;
+      if (best == null) {
+        break;
       }
-      double rank = rank(entry, now);
-      if (excess < leastExcess || rank < bestRank) {
-        best = entry;
-        leastExcess = excess;
-        bestRank = rank;
+      places.makeRoomFor(best);
+      boolean resumes = !best.preempted.isEmpty();
+      Turn<C> turn = resumes ? best.preempted.remove() : best.start(threads);
+      turn.claim = claim;
+      turn.resumedNanos = now;
+      turn.preempted = false;
+      list(best);
+      if (!resumes) {
+        movedNanos = running.isEmpty() ? now : movedNanos;
+        running.add(turn);
+        return turn;
       }
     }
-    if (best == null) {
-      return null;
-    }
-    Claim claim = Claim.OLDEST;
-    if (oldest != null && !oldest.equals(best)) {
-      claim = isOwed(oldest, now) ? Claim.OWED : Claim.PASSES_THE_OLDEST;
-      best = claim == Claim.OWED ? oldest : best;
-    }
-    Turn<C> turn = best.start(threads, claim, now, sharedNanos(now));
-    if (best.started == best.tasks) {
-      leave(best);
-    }
-    if (running.isEmpty()) {
-      movedNanos = now;
-    }
-    running.add(turn);
-    return turn;
+    return null;
   }
 
-  /** New calls can keep every thread by way of the extra one, so it may need that for itself. */
-  private boolean isOwed(Entry<C> oldest, long now) {
-    boolean isRunning = oldest.started > oldest.ended;
-    return passedNanos > FREE_PASSING_NANOS && (!isRunning || hasThreadFor(oldest, now));
+  private boolean isOwed(Entry<C> oldest, Places places) {
+    return passedNanos > FREE_PASSING_NANOS && places.admitOwed(oldest);
+  }
+
+  /** Who may have a place at one moment. */
+  private final class Places {
+    private final long now;
+    private final int placed = count(turn -> !turn.preempted);
+    private final boolean hasThread = running.size() < mostTurns();
+
+    /** More fetches at once would only lengthen the holders' lines. */
+    private final boolean isFree =
+        placed - Math.min(count(turn -> !turn.preempted && turn.fetching), threads) < threads;
+
+    private final boolean isLent = count(turn -> !turn.preempted && !turn.reading) < threads;
+
+    /** The turn that would be preempted. */
+    private @Nullable Turn<C> last;
+
+    Places(long now) {
+      this.now = now;
+      for (Turn<C> turn : isFree ? List.<Turn<C>>of() : running) {
+        if (mayBePreempted(turn) && (last == null || precedes(last.entry, turn.entry, now))) {
+          last = turn;
+        }
+      }
+    }
+
+    private boolean mayBePreempted(Turn<C> turn) {
+      return !turn.preempted
+          && !turn.entry.dropped
+          && Math.max(turn.ranNanos, turn.entry.taskNanos()) >= PREEMPTIBLE_NANOS
+          && (turn.claim != Claim.OWED || now - turn.resumedNanos >= LONG_TASK_NANOS);
+    }
+
+    /**
+     * A preempted turn waits for a free place, or two would take it from each other. No long task
+     * starts meanwhile, since there would soon be no thread left for a short one.
+     */
+    boolean admit(Entry<C> entry) {
+      if (!entry.preempted.isEmpty()) {
+        return isVacantFor(entry);
+      }
+      if (entry.isLong()) {
+        return hasThread && placed == running.size() && isVacantFor(entry);
+      }
+      return hasThread && (isVacantFor(entry) || preempts(entry));
+    }
+
+    private boolean preempts(Entry<C> entry) {
+      return last != null
+          && precedes(entry, last.entry, now)
+          && count(turn -> turn.preempted && !precedes(entry, turn.entry, now)) == 0;
+    }
+
+    boolean admitOwed(Entry<C> entry) {
+      boolean preempts =
+          last != null && last.claim == Claim.PASSES_THE_OLDEST && !last.entry.equals(entry);
+      return (hasThread || !entry.preempted.isEmpty()) && (isVacantFor(entry) || preempts);
+    }
+
+    private boolean isVacantFor(Entry<C> entry) {
+      return isFree || (isLent && entry.reading == 0 && !entry.isCold(now));
+    }
+
+    void makeRoomFor(Entry<C> entry) {
+      if (last != null && !isVacantFor(entry)) {
+        last.preempted = true;
+        last.entry.preempted.add(last);
+        list(last.entry);
+      }
+    }
   }
 
   /** {@code done} of the turn's tasks have run. A thread gives up the rest if they prove slow. */
   void ended(Turn<C> turn, int done, long now) {
-    if (done < turn.count && !turn.entry.dropped) {
-      if (turn.entry.started == turn.entry.tasks) {
-        join(turn.entry);
-      }
-      turn.entry.giveBack(turn.task + done, turn.task + turn.count);
-    }
-    long nanos = (long) ((now - turn.startNanos) * ownPart(turn, now) / threads);
+    account(now);
+    Entry<C> entry = turn.entry;
     running.remove(turn);
+    entry.preempted.remove(turn);
+    entry.giveBack(turn.task + done, turn.task + turn.count);
+    list(entry);
     movedNanos = now;
-    if (turn.claim != Claim.OWED) {
-      turn.entry.user.charge((double) nanos, now);
+    if (entry.ended == 0) {
+      entry.firstTaskNanos = turn.ranNanos;
     }
-    long passed = turn.claim == Claim.PASSES_THE_OLDEST ? nanos : -WEIGHT_OF_OLDEST * nanos;
-    passedNanos = Math.clamp(passedNanos + passed, 0, 2 * FREE_PASSING_NANOS);
-    if (turn.entry.ended == 0) {
-      turn.entry.firstTaskNanos = now - turn.startNanos;
-    }
-    turn.entry.ended += done;
-    turn.entry.spentNanos += now - turn.startNanos;
+    entry.ended += done;
+    entry.spentNanos += turn.ranNanos;
+    entry.runningNanos -= turn.ranNanos;
   }
 
   boolean isHalfFull() {
     return 2 * running.size() >= threads;
   }
 
-  /** More fetches at once would only lengthen the holders' lines. */
-  private boolean isFull() {
-    return running.size() - Math.min(fetching, threads) >= threads || running.size() >= mostTurns();
-  }
-
-  /** Whether {@link #next} is worth asking. */
-  boolean mayStartAnother(long now) {
-    return !waiting.isEmpty() && hasThread(now);
-  }
-
-  private boolean hasThread(long now) {
-    return !isFull() || canLend() || isHeldByLongTasks(now);
-  }
-
-  private boolean hasThreadFor(Entry<C> entry, long now) {
-    return !isFull()
-        || (canLend() && entry.reading == 0 && !entry.isCold(now))
-        || (!entry.isLong(now) && isHeldByLongTasks(now));
-  }
-
-  private boolean canLend() {
-    return running.size() - reading < threads && running.size() < mostTurns();
-  }
-
   /** See {@link Batch}. */
   boolean isBusyBeside(Entry<C> entry) {
-    return waiting.size() > (waiting.contains(entry) ? 1 : 0);
+    return waiting.size() > (entry.listed ? 1 : 0);
   }
 
   /** See {@link Batch}. */
   long stalledNanos(Entry<C> entry, long now) {
+    account(now);
     for (Turn<C> turn : running) {
       if (turn.entry.equals(entry)) {
-        return now - turn.startNanos;
+        return turn.ranNanos;
       }
     }
-    return running.isEmpty() ? 0 : now - movedNanos;
+    long longest = running.stream().mapToLong(turn -> turn.ranNanos).max().orElse(0);
+    return Math.min(longest, now - movedNanos);
+  }
+
+  private boolean precedes(Entry<C> one, Entry<C> other, long now) {
+    int order = Double.compare(one.user.excess(now), other.user.excess(now));
+    return order == 0 ? rank(one, now) < rank(other, now) : order < 0;
   }
 
   private double rank(Entry<C> entry, long now) {
-    if (entry.own.isEmpty()) {
-      return entry.sinceNanos - now + DEFERRAL_NANOS;
+    double each = (double) entry.taskNanos() / threads;
+    long had = entry.spentNanos + entry.runningNanos;
+    double work = Math.min(each * entry.tasks, (double) MOST_EXTRAPOLATION * had / threads);
+    double excess = Math.max(0, entry.earlierNanos + work - MUCH_WORK_NANOS);
+    double rank = (entry.sinceNanos - now) + WEIGHT_OF_WORK * excess;
+    if (entry.hasOnlyDeferred()) {
+      return rank + DEFERRAL_NANOS;
     }
-    double work = (double) entry.taskNanos(now) * (entry.tasks - entry.started) / threads;
-    if (work <= LITTLE_WORK_NANOS) {
+    if (each * (entry.tasks - entry.ended) <= LITTLE_WORK_NANOS) {
       return Double.NEGATIVE_INFINITY;
     }
-    if (entry.isLight(threads)) {
-      return entry.sinceNanos - now - LIGHT_LEAD_NANOS;
-    }
-    double excess =
-        Math.min(work - MUCH_WORK_NANOS, (double) entry.spentNanos / threads - MUCH_SPENT_NANOS);
-    return (entry.sinceNanos - now) + WEIGHT_OF_WORK * Math.max(0, excess);
-  }
-
-  private boolean isHeldByLongTasks(long now) {
-    for (Turn<C> turn : running) {
-      if (Math.max(now - turn.startNanos, turn.entry.taskNanos(now)) < LONG_TASK_NANOS) {
-        return false;
-      }
-    }
-    return running.size() < mostTurns();
+    boolean isLight = had < TRIAL_NANOS || each * entry.tasks <= LIGHT_WORK_NANOS;
+    return isLight ? rank - LIGHT_LEAD_NANOS : rank;
   }
 }

@@ -29,7 +29,10 @@ import java.util.function.BooleanSupplier;
 /** A worker's end of a call: runs its tasks on a fixed pool and streams the results in batches. */
 public final class TaskService extends TasksGrpc.TasksImplBase
     implements RpcServer.NonBlocking, AutoCloseable {
-  /** Runs one task on this worker's copy of a chunk. */
+  /**
+   * Runs one task on this worker's copy of a chunk. A task should ask {@code cancelled} at least
+   * once a millisecond, since that is also where it pauses for more urgent ones.
+   */
   public interface Engine {
     byte[] run(String upload, TaskRequest.Task task, byte[] shared, BooleanSupplier cancelled);
 
@@ -73,6 +76,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   private final Merger merger;
   private final Runnable dropCaches;
   private final TaskPool pool;
+  private final TaskPool backgroundPool;
   private final Room largeRequests = MemoryUse.LARGE_REQUESTS.room();
   private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
   private final AtomicLong calls = new AtomicLong();
@@ -91,7 +95,8 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     this.engine = engine;
     this.merger = merger;
     this.dropCaches = dropCaches;
-    this.pool = new TaskPool(threads, rightOfWay);
+    this.pool = new TaskPool(threads, rightOfWay, false);
+    this.backgroundPool = new TaskPool(threads, rightOfWay, true);
     this.batches = Thread.ofPlatform().daemon().name("task-batches").unstarted(this::sendBatches);
     batches.start();
   }
@@ -112,7 +117,9 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   private void accept(Session session, TaskRequest request) {
     calls.incrementAndGet();
     long sinceNanos = System.nanoTime() - request.getAgeNanos();
-    var call = new ServedCall(request, session, engine, merger, pool);
+    var call =
+        new ServedCall(
+            request, session, engine, merger, request.getBackground() ? backgroundPool : pool);
     session.add(call);
     if (batchesAreIdle) {
       LockSupport.unpark(batches);
@@ -189,8 +196,8 @@ public final class TaskService extends TasksGrpc.TasksImplBase
 
   private void sendBatches() {
     while (!closed) {
-      // Running tasks may have become long enough to let the extra thread in.
-      pool.with(_ -> {});
+      pool.tick();
+      backgroundPool.tick();
       long wait = BATCH_NANOS;
       for (Session session : sessions) {
         wait = Math.min(wait, session.sendDueBatches());
@@ -210,5 +217,6 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     LockSupport.unpark(batches);
     sessions.forEach(Session::end);
     pool.close();
+    backgroundPool.close();
   }
 }

@@ -61,7 +61,9 @@ final class TimingLog {
   enum Activity {
     RUNNING,
     READING_DISK,
-    FETCHING_ROWS
+    FETCHING_ROWS,
+    /** It is not logged, and so counts as time in line. */
+    PAUSED
   }
 
   /** One call's times on its worker. */

@@ -326,12 +326,38 @@ class SchedulerTest {
   void aQueryWhoseFirstTasksWereSlowKeepsItsPlaceInLine() {
     cluster.workers.values().forEach(worker -> worker.slowness = 5);
     cluster.at(2 * MILLIS, () -> cluster.workers.values().forEach(worker -> worker.slowness = 1));
-    SimulatedQuery first = cluster.submit(0, cluster.document(1_600, 3 * MILLIS), 1);
+    SimulatedQuery first = cluster.submit(0, cluster.document(640, 3 * MILLIS), 1);
     for (int i = 0; i < 100; i++) {
       cluster.submit((1 + i * 40L) * MILLIS, document, 1);
     }
     cluster.runToEnd();
-    assertThat(first.waitMillis()).isLessThan(1_000);
+    assertThat(first.waitMillis()).isLessThan(500);
+  }
+
+  @Test
+  void aQueryOfManyPassesYieldsThoughEachIsShort() {
+    SimulatedQuery heavy = cluster.submit(0, cluster.document(512, 3 * MILLIS), 10);
+    SimulatedQuery quick = cluster.submit(1_000 * MILLIS, document, 1);
+    cluster.runToEnd();
+
+    assertThat(quick.waitMillis()).isLessThan(1.5 * idealMillis);
+    assertThat(heavy.waitMillis()).isGreaterThan(1_500);
+  }
+
+  @Test
+  void backgroundWorkIsHedgedOnlyForAFailure() {
+    cluster.worker(0).slowness = 20;
+    cluster.worker(1).pausedUntil = 1_000 * MILLIS;
+    SimulatedQuery late = cluster.submit(0, document, 1);
+    cluster.at(5_000 * MILLIS, () -> cluster.worker(2).pausedUntil = 60_000 * MILLIS);
+    SimulatedQuery lost = cluster.submit(5_001 * MILLIS, document, 1);
+    late.job.background = true;
+    lost.job.background = true;
+    cluster.runToEnd();
+
+    assertThat(late.runs).allMatch(run -> run.hedged + run.relieved == 0);
+    assertThat(stats(lost, 0).getHedgedTasks()).isEqualTo(tasksOf(stats(lost, 0), "w2"));
+    assertThat(lost.waitMillis()).isLessThan(5_000);
   }
 
   @Test

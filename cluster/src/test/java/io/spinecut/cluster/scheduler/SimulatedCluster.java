@@ -377,6 +377,7 @@ final class SimulatedCluster implements Network {
                   if (hasSomethingToSay()) {
                     sendBatch();
                   }
+                  worker.startTasks();
                   keepSending();
                 }
               }));
@@ -386,6 +387,7 @@ final class SimulatedCluster implements Network {
       over = true;
       if (entry != null) {
         worker.queue.remove(entry);
+        worker.turns.forEach(Worker.Running::followQueue);
       }
       worker.calls.remove(this);
     }
@@ -421,6 +423,7 @@ final class SimulatedCluster implements Network {
 
     private long diskFreeNanos;
     private final List<Served> calls = new ArrayList<>();
+    private final List<Running> turns = new ArrayList<>();
     private final TaskQueue<Served> queue;
 
     Worker(String id, int threads) {
@@ -448,6 +451,7 @@ final class SimulatedCluster implements Network {
       } else if (!serving.over) {
         Job job = serving.call.job();
         serving.entry = queue.add(serving, job.user, serving.tasks.length, job.startNanos(), now);
+        serving.entry.earlierNanos = job.servedNanos.get();
         calls.add(serving);
         serving.keepSending();
         startTasks();
@@ -470,24 +474,75 @@ final class SimulatedCluster implements Network {
 
     private void startTasks() {
       for (var turn = queue.next(now); turn != null; turn = queue.next(now)) {
-        TaskQueue.Turn<Served> started = turn;
-        Served serving = turn.entry().call;
-        long end = now;
+        turns.add(new Running(turn));
+      }
+      turns.forEach(Running::followQueue);
+    }
+
+    /** A turn, which pauses as soon as it is preempted. */
+    private final class Running {
+      private final TaskQueue.Turn<Served> turn;
+      private final Served serving;
+      private int done;
+      private long taskNanos;
+      private long endNanos;
+      private long pausedNanos = -1;
+      private int pauses;
+
+      Running(TaskQueue.Turn<Served> turn) {
+        this.turn = turn;
+        serving = turn.entry().call;
+        serving.started += turn.count();
         long wait = serving.call.job().locations().equals(onDisk) ? read(serving, turn.task()) : 0;
         if (wait > 0) {
-          queue.setReading(started.entry(), true, now);
-          at(now + wait, () -> queue.setReading(started.entry(), false, now));
+          queue.setReading(turn, true, now);
+          at(now + wait, () -> queue.setReading(turn, false, now));
         }
-        for (int task = turn.task(); task < turn.task() + turn.count(); task++) {
-          serving.started++;
-          int slot = serving.tasks[task];
-          long cost = serving.call.job().locations().cost(slot);
-          long work = (long) (cost * slowness * (0.9 + 0.2 * random.nextDouble()));
-          long nanos = work + (task == turn.task() ? wait : 0);
-          busyNanos += work;
-          end += nanos;
-          boolean last = task == turn.task() + turn.count() - 1;
-          at(end, () -> whenAwake(() -> endTask(started, slot, nanos, last)));
+        startTask(wait);
+      }
+
+      private void startTask(long wait) {
+        long cost = serving.call.job().locations().cost(serving.tasks[turn.task() + done]);
+        long work = (long) (cost * slowness * (0.9 + 0.2 * random.nextDouble()));
+        busyNanos += work;
+        taskNanos = work + wait;
+        endAt(now + taskNanos);
+      }
+
+      private void endAt(long time) {
+        endNanos = time;
+        int pausesBefore = pauses;
+        at(
+            time,
+            () ->
+                whenAwake(() -> {
+                  if (pauses == pausesBefore) {
+                    end();
+                  }
+                }));
+      }
+
+      private void end() {
+        int slot = serving.tasks[turn.task() + done];
+        long nanos = taskNanos;
+        boolean last = ++done == turn.count();
+        if (last) {
+          turns.remove(this);
+        } else {
+          startTask(0);
+        }
+        endTask(turn, slot, nanos, last);
+      }
+
+      void followQueue() {
+        if (turn.isPreempted() && pausedNanos < 0) {
+          queue.setPaused(turn, true, now);
+          pausedNanos = now;
+          pauses++;
+        } else if (!turn.isPreempted() && pausedNanos >= 0) {
+          queue.setPaused(turn, false, now);
+          endAt(endNanos + now - pausedNanos);
+          pausedNanos = -1;
         }
       }
     }

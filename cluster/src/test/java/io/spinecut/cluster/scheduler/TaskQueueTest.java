@@ -52,17 +52,46 @@ class TaskQueueTest {
   }
 
   @Test
+  void aLightCallPreemptsALongTaskWhichThenGoesOn() {
+    add("long", 2);
+    Turn<String> slow = start("long");
+    now += 10 * MILLIS;
+    add("light", 1);
+    Turn<String> light = start("light");
+    assertThat(slow.isPreempted()).isTrue();
+    queue.setPaused(slow, true, now);
+    now += MILLIS;
+    queue.ended(light, 1, now);
+
+    assertThat(queue.next(now)).isNull();
+    assertThat(slow.isPreempted()).isFalse();
+    assertThat(queue.ownNanos(slow, now)).isEqualTo(10 * MILLIS + 1);
+  }
+
+  @Test
+  void aPreemptedTaskOfACancelledCallGoesOnToItsEnd() {
+    add("long", 2);
+    Turn<String> slow = start("long");
+    now += 10 * MILLIS;
+    add("light", 1);
+    var _ = start("light");
+    queue.remove(slow.entry());
+
+    assertThat(slow.isPreempted()).isFalse();
+  }
+
+  @Test
   void oneMoreTaskRunsWhileTasksWaitForRowsAndTheyShareTheTime() {
     add("partitions", 8);
     Turn<String> first = start("partitions");
     assertThat(queue.next(now)).isNull();
     now += MILLIS;
-    queue.setFetching(true);
+    queue.setFetching(first, true);
     Turn<String> second = start("partitions");
-    queue.setFetching(true);
+    queue.setFetching(second, true);
     assertThat(queue.next(now)).isNull();
     now += MILLIS;
-    assertThat(queue.ownPart(first, now)).isEqualTo(0.75);
-    assertThat(queue.ownPart(second, now)).isEqualTo(0.5);
+    assertThat(queue.ownNanos(first, now)).isEqualTo(3 * MILLIS / 2);
+    assertThat(queue.ownNanos(second, now)).isEqualTo(MILLIS / 2);
   }
 }

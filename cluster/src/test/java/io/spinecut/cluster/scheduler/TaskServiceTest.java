@@ -15,10 +15,17 @@ import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.cluster.security.TestIdentity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskServiceTest {
   private static final int TASKS = 100;
@@ -26,7 +33,13 @@ class TaskServiceTest {
   /** A coordinator's stream with one call on it, which is read only when asked. */
   private record Caller(BlockingClientCall<Order, TaskResults> stream) {
     static Caller of(Channel worker, String upload) throws StatusException, InterruptedException {
+      return of(worker, upload, false);
+    }
+
+    static Caller of(Channel worker, String upload, boolean background)
+        throws StatusException, InterruptedException {
       Order.Builder order = Order.newBuilder();
+      order.getRequestBuilder().setBackground(background);
       for (int slot = 0; slot < TASKS; slot++) {
         order.getRequestBuilder().setUpload(upload).addTasksBuilder().setSlot(slot);
       }
@@ -82,6 +95,38 @@ class TaskServiceTest {
       assertThat(slots).doesNotContain(10, 60);
       deferred.release(2);
       assertThat(batches.results()).isEqualTo(2);
+    }
+  }
+
+  /** The first task of "long" computes until the query has seen it pause, and holds a lock. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLongTaskPausesForAQueryAndGoesOnIfThatNeedsItsLock(boolean background) throws Exception {
+    CompletableFuture<Thread> computing = new CompletableFuture<>();
+    AtomicBoolean hasPaused = new AtomicBoolean();
+    ReentrantLock needed = new ReentrantLock();
+    TaskService.Engine engine =
+        (upload, _, _, cancelled) -> {
+          while (upload.equals("query") && !hasPaused.get() && !cancelled.getAsBoolean()) {
+            hasPaused.set(LockSupport.getBlocker(computing.join()) instanceof Condition);
+          }
+          needed.lock();
+          computing.complete(Thread.currentThread());
+          while (!cancelled.getAsBoolean() && !needed.hasQueuedThreads() && !hasPaused.get()) {
+            Thread.onSpinWait();
+          }
+          needed.unlock();
+          return new byte[0];
+        };
+    try (TaskService service = new TaskService(engine, 1);
+        RpcServer server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(service));
+        Channels channels = new Channels(TestIdentity.NODE)) {
+      Caller slow = Caller.of(channels.get(server.address()), "long", background);
+      var _ = computing.join();
+
+      assertThat(Caller.of(channels.get(server.address()), "query").results()).isEqualTo(TASKS);
+      assertThat(slow.results()).isEqualTo(TASKS);
+      assertThat(hasPaused).isTrue();
     }
   }
 
