@@ -53,6 +53,9 @@ final class Graph {
 
   private final Arguments arguments;
 
+  /** Kept by {@link Guesses#none}, which every frame without a tile asks for. */
+  volatile @Nullable Guesses withoutGuesses;
+
   /** {@code mayOccur} tells whether the document may have a node that passes a test. */
   Graph(List<? extends Operator<?>> roots, Predicate<LabelTest> mayOccur) {
     this(roots, null, mayOccur);

@@ -100,7 +100,12 @@ final class Guesses {
   }
 
   static Guesses none(Graph graph) {
-    return new Guesses(graph, new BitSet());
+    Guesses none = graph.withoutGuesses;
+    if (none == null) {
+      none = new Guesses(graph, new BitSet());
+      graph.withoutGuesses = none;
+    }
+    return none;
   }
 
   /** The guesses that settle all these scans and sinks in one pass, or null if there are none. */
