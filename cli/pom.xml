@@ -10,8 +10,8 @@
   <description>The command line and the local launcher.</description>
 
   <properties>
-    <!-- These tests start whole clusters, which pick their own ports. -->
-    <test.forks>1</test.forks>
+    <!-- These tests start whole clusters, of several processes each. -->
+    <test.forks>0.1C</test.forks>
   </properties>
 
   <dependencies>

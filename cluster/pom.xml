@@ -9,6 +9,11 @@
   <artifactId>spinecut-cluster</artifactId>
   <description>Storage, ingest, scheduler and HTTP API.</description>
 
+  <properties>
+    <!-- Many of these tests mostly wait. -->
+    <test.forks>0.2C</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.spinecut</groupId>

@@ -15,9 +15,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,12 @@ class EngineAgainstEvaluatorTest {
   private static final int EXHAUSTIVE_EVERY = 8;
 
   private static final int SMALL_BYTES = 160;
+
+  /**
+   * So many queries follow one another on the same workers. A document's other queries run beside
+   * them, since one document can otherwise keep a single thread busy for ten minutes.
+   */
+  private static final int QUERIES_IN_TURN = 4;
 
   /** Verdicts to shrink and print like failures, such as {@code refused.*}. */
   private static final String SHOWN = System.getProperty("spinecut.show", "");
@@ -114,10 +122,18 @@ class EngineAgainstEvaluatorTest {
   }
 
   private static void check(Cases cases, long seed, Tally tally) {
+    cases.queries.stream()
+        .gather(Gatherers.windowFixed(QUERIES_IN_TURN))
+        .map(queries -> ForkJoinTask.adapt(() -> check(cases, queries, seed, tally)).fork())
+        .toList()
+        .forEach(ForkJoinTask::join);
+  }
+
+  private static void check(Cases cases, List<Derivation> queries, long seed, Tally tally) {
     Function<String, Trial> trials =
         document -> Trial.of(document, cases.notation, chunkSizes(document, seed));
     Trial trial = trials.apply(cases.document());
-    for (Derivation query : cases.queries) {
+    for (Derivation query : queries) {
       Verdict verdict = trial.judge(query.toString());
       if (verdict.failed() || verdict.name().matches(SHOWN)) {
         tally.fail(
