@@ -1,10 +1,12 @@
 """A client for Spinecut's HTTP API. Start with `Client`."""
 
 from .answers import Cell, Node, Result, Row, Scalar, SkippedLines, Table, Version
+from .backups import BackupTarget
 from .client import Client
 from .errors import HintWarning, SpinecutError
 
 __all__ = [
+    "BackupTarget",
     "Cell",
     "Client",
     "HintWarning",

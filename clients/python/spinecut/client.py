@@ -21,6 +21,7 @@ from urllib.parse import quote, urlencode
 
 from .activity import Activity, crc32c
 from .answers import Json, Node, Result, Row, Scalar, Table, Version, read_result, read_version
+from .backups import BackupTarget
 from .coordinator import Coordinator, Request
 from .downloads import ResumingCopy, file_of_scalar, ranges, write_all
 from .errors import HintWarning, SpinecutError
@@ -550,6 +551,12 @@ class Client:
     def drop_projection(self, document: str, id: str) -> None:
         path = _path("documents", document, "projections", id, ticket=self._ticket())
         self._cluster.send(Request("DELETE", path))
+
+    def backups(
+        self, target: str | os.PathLike[str], *, on_progress: Callable[[Json], object] | None = None
+    ) -> BackupTarget:
+        """The backups in a folder on this machine, or under an s3:// prefix."""
+        return BackupTarget(self._cluster, target, on_progress)
 
     def _ticket(self) -> str:
         """Makes a change safe to send again."""

@@ -123,6 +123,20 @@ final class S3Server implements AutoCloseable {
     client.putObject(it -> it.bucket(BUCKET).key(key), RequestBody.fromBytes(content));
   }
 
+  byte[] get(String key) {
+    return client.getObjectAsBytes(it -> it.bucket(BUCKET).key(key)).asByteArray();
+  }
+
+  void delete(String key) {
+    client.deleteObject(it -> it.bucket(BUCKET).key(key));
+  }
+
+  List<String> keys(String prefix) {
+    return client.listObjectsV2Paginator(it -> it.bucket(BUCKET).prefix(prefix)).contents().stream()
+        .map(it -> it.key())
+        .toList();
+  }
+
   @Override
   public void close() {
     client.close();

@@ -49,6 +49,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Real storage over real sockets and files, in this JVM. Each token is a user of that name. */
 final class StorageRig implements AutoCloseable {
   static final String TOKEN = "ada";
+  static final String ADMIN = "root";
 
   private static final StorageSettings SETTINGS =
       new StorageSettings(
@@ -119,7 +120,8 @@ final class StorageRig implements AutoCloseable {
           new Guard(
               token -> {
                 admitted.join();
-                return Optional.of(new Caller(token, Role.WRITE, token.endsWith("*") ? token : ""));
+                Role role = token.equals(ADMIN) ? Role.ADMIN : Role.WRITE;
+                return Optional.of(new Caller(token, role, token.endsWith("*") ? token : ""));
               },
               audit);
       ApiServer server =
@@ -172,7 +174,11 @@ final class StorageRig implements AutoCloseable {
   }
 
   Shell shell() {
-    return new Shell(Map.of("SPINECUT_URL", String.join(",", urls), "SPINECUT_TOKEN", TOKEN), "");
+    return shell(TOKEN);
+  }
+
+  Shell shell(String token) {
+    return new Shell(Map.of("SPINECUT_URL", String.join(",", urls), "SPINECUT_TOKEN", token), "");
   }
 
   @Override

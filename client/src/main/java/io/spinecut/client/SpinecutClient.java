@@ -333,6 +333,11 @@ public final class SpinecutClient {
     return new TicketedCall(transport, request, patience).run();
   }
 
+  /** The backups in a folder on this machine, or under an {@code s3://} prefix. */
+  public BackupTarget backups(String target) {
+    return new BackupTarget(transport, target, _ -> {});
+  }
+
   public ClusterStatus status() {
     return new ClusterStatus(transport.call(new Request("GET", "status")));
   }

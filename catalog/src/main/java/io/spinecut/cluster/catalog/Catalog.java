@@ -2,6 +2,7 @@ package io.spinecut.cluster.catalog;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Changes;
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;
@@ -13,6 +14,7 @@ import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.UsedKey;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.proto.WorkerList;
 import io.spinecut.cluster.catalog.state.Conventions;
@@ -156,6 +158,16 @@ public interface Catalog extends AutoCloseable {
   record Sharing(String base, List<String> segments) {
     public static final Sharing NONE = new Sharing("", List.of());
   }
+
+  /**
+   * Makes versions of open uploads whose files come from a backup, and returns each segment's.
+   * Repeating it returns the same. Refuses as {@link #commit} does a placement, and with {@code
+   * CLUSTER_NOT_EMPTY} if the versions are to keep numbers that their document may have used.
+   */
+  List<Version> restore(Command.Restore restore);
+
+  /** Every idempotency key that has made a version of a user's document. It is read in pages. */
+  List<UsedKey> usedKeys();
 
   /** The other uploads whose chunks this one's version names. */
   List<String> sharedBy(String uploadId);

@@ -15,6 +15,7 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.UsedKey;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.proto.WorkerList;
 import io.spinecut.cluster.catalog.state.CatalogState;
@@ -185,6 +186,23 @@ final class CatalogClient implements Catalog {
             .setBase(sharing.base())
             .addAllShared(sharing.segments());
     return send(once().setCommit(commit)).getVersions(0);
+  }
+
+  @Override
+  public List<Version> restore(Command.Restore restore) {
+    return send(command().setRestore(restore)).getVersionsList();
+  }
+
+  @Override
+  public List<UsedKey> usedKeys() {
+    List<UsedKey> all = new ArrayList<>();
+    ByteString after = ByteString.EMPTY;
+    do {
+      Result page = send(command().setListKeys(after));
+      all.addAll(page.getKeysList());
+      after = page.getNextBytes();
+    } while (!after.isEmpty());
+    return all;
   }
 
   @Override

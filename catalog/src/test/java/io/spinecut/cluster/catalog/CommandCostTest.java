@@ -154,7 +154,7 @@ class CommandCostTest {
       String open = begin(catalog, "open", "").getId();
       for (int each = 10_000; each < 10_000 + size; each++) {
         ingest(catalog, "long");
-        ingest(catalog, "d" + each);
+        Samples.commit(catalog, begin(catalog, "d" + each, "key"));
         project("d" + each, 1);
         catalog.pin(query("q" + each, "held"), LEASE.dividedBy(2));
         catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash("t" + each));
@@ -200,6 +200,8 @@ class CommandCostTest {
       asAdmin().removeDocument("held");
       catalog.saveProgress(open, 1, "last", bytes("x"));
       catalog.progress("r10000");
+      catalog.restore(Samples.restoreOf(catalog, "restored", 5));
+      catalog.removeDocument("restored");
       asAdmin().endResults("subject", List.of("r10000"));
       catalog.abortUpload("r10001", 1, ByteString.EMPTY);
     }
@@ -227,6 +229,7 @@ class CommandCostTest {
     private void readLists() {
       assertThat(catalog.members()).hasSize(size - 1);
       assertThat(catalog.uploadsWithFiles()).hasSize(size - 1).doesNotHaveDuplicates();
+      assertThat(catalog.usedKeys()).hasSize(size).doesNotHaveDuplicates();
       assertThat(catalog.tokens()).hasSize(size + 1);
       assertThat(catalog.documents()).hasSize(size + 2);
       assertThat(catalog.versions("long")).hasSize(size - 1);

@@ -71,6 +71,7 @@ final class EveryCommand {
     askAgainAfterAWeek("conditional" + round);
     wantRows("conditional" + round);
     project("projected" + round);
+    restore("restored" + round);
     for (int step = 0; step < STEPS; step++) {
       try {
         step();
@@ -87,6 +88,13 @@ final class EveryCommand {
     begin(document, "key", OptionalLong.of(first));
     long second = ingest(catalog, document).getNumber();
     commit(catalog, begin(document, "key", OptionalLong.of(second)));
+  }
+
+  private void restore(String document) {
+    var restore = Samples.restoreOf(catalog, document, 5).toBuilder().setKeepVersions(2);
+    restore.addKeys(catalog.usedKeys().getFirst().toBuilder().setWithdrawn(true));
+    catalog.restore(restore.build());
+    catalog.restore(Samples.restoreOf(catalog, document, 5).toBuilder().clearBackup().build());
   }
 
   private void project(String document) {

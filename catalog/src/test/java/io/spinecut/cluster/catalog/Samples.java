@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
@@ -55,6 +56,25 @@ public final class Samples {
 
   public static Version ingest(Catalog catalog, String document) {
     return commit(catalog, begin(catalog, document, ""));
+  }
+
+  /** Restores one version under a number. It shares a segment that is no version. */
+  public static Command.Restore restoreOf(Catalog catalog, String document, long number) {
+    var restore = Command.Restore.newBuilder().setDocument(document).setBackup("backup");
+    String shared = begin(catalog, document, "").getId();
+    restore
+        .addSegmentsBuilder()
+        .setNumber(number - 1)
+        .getCommitBuilder()
+        .setPlacement(placement().toBuilder().setUploadId(shared));
+    restore
+        .addSegmentsBuilder()
+        .setListed(true)
+        .setNumber(number)
+        .getCommitBuilder()
+        .addShared(shared)
+        .setPlacement(placement().toBuilder().setUploadId(begin(catalog, document, "").getId()));
+    return restore.build();
   }
 
   public static QueryEntry query(String id, String document) {

@@ -25,6 +25,8 @@ public final class Commands {
           "rm",
           "keep",
           "projections",
+          "backup",
+          "restore",
           "status",
           "generate",
           "bench",
@@ -79,6 +81,8 @@ public final class Commands {
       case "rm" -> new RemoveCommand(terminal);
       case "keep" -> new KeepCommand(terminal);
       case "projections" -> new ProjectionsCommand(terminal);
+      case "backup" -> new BackupCommand(terminal);
+      case "restore" -> new RestoreCommand(terminal);
       case "forget" -> new ForgetCommand(terminal);
       case "status" -> new StatusCommand(terminal);
       case "generate" -> new GenerateCommand(terminal);

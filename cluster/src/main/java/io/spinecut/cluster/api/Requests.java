@@ -167,7 +167,7 @@ final class Requests {
   /** The body, which must be a JSON object with no fields but these. */
   static JsonNode body(Context context, String... fields) throws IOException {
     // A report has the names of a table's columns.
-    List<String> large = List.of(PARAMETERS, SkippedJson.MEMBER);
+    List<String> large = List.of(PARAMETERS, SkippedJson.MEMBER, BackupRoutes.ANSWERS);
     int most =
         large.stream().anyMatch(List.of(fields)::contains)
             ? MAX_BODY_BYTES_WITH_PARAMETERS

@@ -1,10 +1,12 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.api.BackupRoutes;
 import io.spinecut.cluster.api.ExportRoute;
 import io.spinecut.cluster.api.FetchRoutes;
 import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.api.Tickets;
 import io.spinecut.cluster.api.UploadRoutes;
+import io.spinecut.cluster.backup.Backups;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
@@ -51,6 +53,7 @@ public final class CoordinatorStorage implements AutoCloseable {
   private final Chore healer;
   private final Conversions conversions;
   private final Chore converter;
+  private final Backups backups;
 
   private CoordinatorStorage(
       String node,
@@ -86,6 +89,7 @@ public final class CoordinatorStorage implements AutoCloseable {
     healer = new Chore("healer", TICK, TICK, healing::tick);
     conversions = uploads.conversions(node);
     converter = new Chore("conversion", TICK, TICK, conversions::tick);
+    backups = new Backups(peers, manifests, channels::get);
   }
 
   /** The caller keeps the view fresh. The channels should carry no queries. */
@@ -146,12 +150,13 @@ public final class CoordinatorStorage implements AutoCloseable {
     };
   }
 
-  /** Adds the routes for uploads and exports. */
+  /** Adds the routes for uploads, exports and backups. */
   public void addRoutes(Routes routes, Tickets tickets) {
     var uploadRoutes = new UploadRoutes(uploads, tickets, rightOfWay::giveWay);
     uploadRoutes.addTo(routes);
     new FetchRoutes(fetches, uploadRoutes).addTo(routes);
     new ExportRoute(uploads.exports()).addTo(routes);
+    new BackupRoutes(backups).addTo(routes);
   }
 
   @Override
@@ -162,5 +167,6 @@ public final class CoordinatorStorage implements AutoCloseable {
     healer.close();
     converter.close();
     conversions.close();
+    backups.close();
   }
 }

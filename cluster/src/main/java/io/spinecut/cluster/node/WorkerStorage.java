@@ -4,6 +4,7 @@ import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
 import io.grpc.ServerInterceptors;
+import io.spinecut.cluster.backup.BucketWorker;
 import io.spinecut.cluster.derive.RoundsWorker;
 import io.spinecut.cluster.ingest.BackgroundThreads;
 import io.spinecut.cluster.ingest.FetchEndpoint;
@@ -11,6 +12,7 @@ import io.spinecut.cluster.ingest.FetchWorker;
 import io.spinecut.cluster.ingest.IngestEndpoint;
 import io.spinecut.cluster.ingest.IngestWorker;
 import io.spinecut.cluster.ingest.RemoteIngest;
+import io.spinecut.cluster.remote.BackupStore;
 import io.spinecut.cluster.remote.RemoteFiles;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.scheduler.RightOfWay;
@@ -98,7 +100,9 @@ public final class WorkerStorage implements AutoCloseable {
         List.of(
             new StorageEndpoint(files, warming, rightOfWay::giveWay),
             () -> slices,
-            new FetchEndpoint(fetcher));
+            new FetchEndpoint(fetcher),
+            new BucketWorker(
+                new BackupStore(sources, settings.callTimeout()), files, rightOfWay::giveWay));
     var scrubs = new Scrubs(store, files, settings, Concurrency.system());
     scrub = new Chore("scrub", settings.scrubInterval(), settings.scrubInterval(), scrubs::tick);
   }

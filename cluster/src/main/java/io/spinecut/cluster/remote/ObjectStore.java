@@ -2,6 +2,7 @@ package io.spinecut.cluster.remote;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -24,18 +25,24 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * S3. The client is given its keys, region and defaults outright, so it never looks for them in the
@@ -59,6 +66,9 @@ final class ObjectStore implements Server {
             .region(Region.of(settings.get("s3.region").orElse("us-east-1")))
             .credentialsProvider(credentials(settings))
             .defaultsMode(DefaultsMode.STANDARD)
+            // Not every store knows the newer checksums, or chunked requests.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .overrideConfiguration(it ->
                 it.defaultProfileFile(ProfileFile.aggregator().build())
@@ -187,6 +197,26 @@ final class ObjectStore implements Server {
     var head = body.response().sdkHttpResponse();
     return Reply.of(
         url, head.statusCode(), name -> unquoted(head.firstMatchingHeader(name).orElse("")), body);
+  }
+
+  /** The store checks the content against its MD5. */
+  PutObjectResponse put(String url, byte[] content) throws IOException {
+    Address address = Address.of(url);
+    var request =
+        PutObjectRequest.builder()
+            .bucket(address.bucket)
+            .key(address.key)
+            .contentMD5(Md5Utils.md5AsBase64(content))
+            .build();
+    var body =
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+    return call(url, () -> client.putObject(request, body));
+  }
+
+  DeleteObjectResponse delete(String url) throws IOException {
+    Address address = Address.of(url);
+    return call(url, () -> client.deleteObject(it -> it.bucket(address.bucket).key(address.key)));
   }
 
   /** The store's own words are left out, since they may repeat a key or a token. */

@@ -22,10 +22,14 @@ public final class RemoteSettings {
   /** Its name in the folder of secrets. */
   public static final String FILE = "sources.properties";
 
+  /** The key that lists the prefixes for backups. */
+  static final String BACKUPS = "backups";
+
   private static final List<String> KEYS =
       List.of(
           "allow",
           "authority",
+          BACKUPS,
           "s3.endpoint",
           "s3.region",
           "s3.accessKey",

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,11 +101,11 @@ public final class Manifest implements IndexedLayout {
         pieces.stream().mapToLong(piece -> piece.extent().before() + piece.extent().after()).sum();
   }
 
-  private Manifest(Manifest other, Census census) {
+  private Manifest(Manifest other, Census census, List<StoredChunk> chunks) {
     this.census = census;
     format = other.format;
     sourceBytes = other.sourceBytes;
-    chunks = other.chunks;
+    this.chunks = chunks;
     skeleton = other.skeleton;
     pieceChunks = other.pieceChunks;
     pieceSlots = other.pieceSlots;
@@ -117,7 +118,17 @@ public final class Manifest implements IndexedLayout {
 
   /** The same with these in place of its own. */
   public Manifest with(CsvColumns columns) {
-    return columns.equals(csvColumns()) ? this : new Manifest(this, census.with(columns));
+    return columns.equals(csvColumns()) ? this : new Manifest(this, census.with(columns), chunks);
+  }
+
+  /** The same, once the segments that it shares have other IDs. */
+  public Manifest withSegments(UnaryOperator<String> renamed) {
+    UnaryOperator<StoredChunk> moved =
+        it -> new StoredChunk(renamed.apply(it.segment), it.number, it.bytes, it.cost, it.checksum);
+    return new Manifest(
+        this,
+        census,
+        chunks.stream().map(it -> it.segment.equals(OWN_SEGMENT) ? it : moved.apply(it)).toList());
   }
 
   public CsvColumns csvColumns() {

@@ -58,6 +58,7 @@ public final class CatalogState {
   private final Documents documents;
   private final Uploads uploads;
   private final Projections projections;
+  private final Restorations restorations;
   private final Ledger ledger;
   private final TokenTable tokens;
   private final Mandates mandates;
@@ -78,6 +79,7 @@ public final class CatalogState {
     documents = new Documents(store, timeline, tallies, placementRules, placements, uploadRecords);
     uploads = new Uploads(store, timeline, tallies, placementRules, documents, uploadRecords);
     projections = new Projections(store, timeline, feed, documents);
+    restorations = new Restorations(store, timeline, placementRules, documents, uploads);
     ledger = new Ledger(store, timeline, tallies, documents);
     tokens = new TokenTable(store, timeline, tallies, feed);
     mandates = new Mandates(timeline, members, placements, documents, uploads, tokens);
@@ -151,6 +153,7 @@ public final class CatalogState {
         || QueryVersions.formatFor(command.getPin().getQuery()) > timeline.format()
         || convertsToNewest(command.getConvert()) && !timeline.isFormat7()
         || command.hasOnProjections() && !timeline.hasProjections()
+        || (command.hasRestore() || command.hasListKeys()) && !timeline.isFormat7()
         || command.hasEndResults() && !timeline.isBinding()
         || sharesFiles(command) && !timeline.isTallied()) {
       // It must stay out of the log, where a voter of the earlier release would stop at it.
@@ -406,6 +409,14 @@ public final class CatalogState {
         projections.follow(result.getVersions(0));
         workerLists.noteCommit();
       }
+      case RESTORE -> {
+        result.addAllVersions(restorations.restore(command.getRestore()));
+        if (result.getVersionsCount() > 0) {
+          projections.follow(command.getRestore().getDocument());
+          workerLists.noteCommit();
+        }
+      }
+      case LIST_KEYS -> uploads.listKeys(command.getListKeys().toStringUtf8(), result);
       case ABORT_UPLOAD -> result.setUpload(uploads.abort(command.getAbortUpload()));
       case END_RESULTS -> {
         uploads.endResults(command.getEndResults().getIdsList());

@@ -68,6 +68,9 @@ final class Documents implements QueryVersions.Source {
   /** The revision at which a version was last acknowledged again, by document and number. */
   private final Table<Int64Value> reaffirmed;
 
+  /** From format 7: the time of the last restore of the data. */
+  private final Table<Int64Value> numberFloor;
+
   /** When each hold ends, by the ID of an upload or a set, and by holder. */
   private final Table<Int64Value> holds;
 
@@ -97,6 +100,7 @@ final class Documents implements QueryVersions.Source {
     versions = new Table<>(store, "version", StringValue.parser());
     withdrawn = new Table<>(store, "withdrawn", Empty.parser());
     reaffirmed = new Table<>(store, "reaffirmed", Int64Value.parser());
+    numberFloor = new Table<>(store, "number-floor", Int64Value.parser());
     holds = new Table<>(store, "hold", Int64Value.parser());
   }
 
@@ -319,23 +323,68 @@ final class Documents implements QueryVersions.Source {
 
   /** Makes an upload the next version of its document. */
   Version add(Upload upload, Command.Commit commit) {
+    return add(
+        upload,
+        commit,
+        Version.newBuilder()
+            .setNumber(nextNumber(upload.getDocument()))
+            .setUser(upload.getUser())
+            .setCommittedAt(timeline.wallMillis()));
+  }
+
+  long nextNumber(String name) {
+    // Numbers given after a backup are unknown to its restore, which therefore starts far above.
+    // A document can get more than a version a second, but not one a millisecond.
+    long floor = timeline.isGuarded() ? timeline.epoch() : timeline.epoch() / 1000;
+    floor = Math.max(floor, numberFloor.get().map(Int64Value::getValue).orElse(0L));
+    return Math.max(document(name).getLastNumber(), floor) + 1;
+  }
+
+  /** Every version that gets the next number from now on gets a higher one than this. */
+  void numberAbove(long floor) {
+    if (floor > numberFloor.get().map(Int64Value::getValue).orElse(0L)) {
+      numberFloor.put(Int64Value.of(floor));
+    }
+  }
+
+  /** Stores a segment that is no version. A version must name it in the same command. */
+  void addOutlived(Upload upload, Command.Commit commit, Version.Builder original) {
+    original
+        .setDocument(upload.getDocument())
+        .setUploadId(upload.getId())
+        .setInfo(commit.getInfo());
+    placements.put(commit.getPlacement().toBuilder().setOutlivedVersion(true).build());
+    uploads.put(
+        upload.toBuilder().setState(Upload.State.SHARED).setVersion(original).build(),
+        upload.getId());
+  }
+
+  void checkKept(List<String> uploadIds) {
+    segments.checkKept(uploadIds);
+  }
+
+  /** Notes a retention from a backup, which removes nothing until it is set again. */
+  void suspendRetention(String name, int keepVersions) {
+    save(
+        document(name).toBuilder()
+            .setKeepVersions(keepVersions)
+            .setRetentionSuspended(keepVersions > 0)
+            .build());
+  }
+
+  /** Makes an upload the latest version, with the number, user and time of {@code original}. */
+  Version add(Upload upload, Command.Commit commit, Version.Builder original) {
     Document.Builder document = changed(document(upload.getDocument()));
     if (timeline.isGuarded() && !document.hasLatest()) {
       // A retention ends with its document, however the last version went.
       withRetention(document, 0).setRemovedNumber(document.getLastNumber());
     }
-    // Numbers given after a backup are unknown to its restore, which therefore starts far above.
-    // A document can get more than a version a second, but not one a millisecond.
-    long floor = timeline.isGuarded() ? timeline.epoch() : timeline.epoch() / 1000;
-    long number = Math.max(document.getLastNumber(), floor) + 1;
+    long number = original.getNumber();
     Version version =
-        Version.newBuilder()
+        original
             .setDocument(upload.getDocument())
-            .setNumber(number)
             .setUploadId(upload.getId())
             .setInfo(commit.getInfo())
-            .setUser(upload.getUser())
-            .setCommittedAt(timeline.wallMillis())
             .setCommittedRevision(document.getChangedRevision())
             .build();
     placements.put(commit.getPlacement());
@@ -713,10 +762,14 @@ final class Documents implements QueryVersions.Source {
 
   private void withdraw(Version version) {
     if (timeline.isGuarded()) {
-      withdrawn.put(
-          Empty.getDefaultInstance(), version.getDocument(), Table.ordered(version.getNumber()));
+      noteWithdrawn(version);
     }
     unlist(version);
+  }
+
+  void noteWithdrawn(Version version) {
+    withdrawn.put(
+        Empty.getDefaultInstance(), version.getDocument(), Table.ordered(version.getNumber()));
   }
 
   /** Returns how many groups went with it. */
@@ -741,7 +794,7 @@ final class Documents implements QueryVersions.Source {
     return current(uploads.get(uploadId.getValue()).orElseThrow().getVersion());
   }
 
-  private Document document(String name) {
+  Document document(String name) {
     return documents.get(name).orElseGet(() -> Document.newBuilder().setName(name).build());
   }
 

@@ -111,6 +111,18 @@ final class Table<T extends MessageLite> {
         (key, value) -> visitor.test(lastPart(key), parse(value)));
   }
 
+  /**
+   * Visits the records after a key, each with its own, until the visitor returns false. A key is
+   * given as its parts with zero bytes between them.
+   */
+  void scanAfter(String after, BiPredicate<String, T> visitor) {
+    store.scan(
+        key(),
+        key().concat(ByteString.copyFromUtf8(after + '\1')),
+        (key, value) ->
+            visitor.test(key.substring(key().size(), key.size() - 1).toStringUtf8(), parse(value)));
+  }
+
   /** The record without a key, if this entry of a store is that. */
   Optional<T> in(ByteString key, ByteString value) {
     return key.equals(key()) ? Optional.of(parse(value)) : Optional.empty();

@@ -51,6 +51,40 @@ final class Uploads {
     return keys.get(key(request)).flatMap(id -> get(id.getValue()));
   }
 
+  /** Gives the result a page of the keys that have made versions. */
+  void listKeys(String after, Result.Builder result) {
+    int[] room = {Table.PAGE_RECORDS};
+    keys.scanAfter(
+        after,
+        (key, id) -> {
+          Upload upload = existing(id.getValue());
+          if (upload.hasVersion() && !ProjectionName.isHidden(upload.getDocument())) {
+            result
+                .addKeysBuilder()
+                .setKey(key.substring(key.lastIndexOf('\0') + 1))
+                .setUpload(upload)
+                .setWithdrawn(documents.isWithdrawn(upload.getVersion()));
+          }
+          // A large record counts as one for each KiB.
+          room[0] -= 1 + (upload.getSerializedSize() >> 10);
+          if (room[0] <= 0) {
+            result.setNext(key);
+          }
+          return room[0] > 0;
+        });
+  }
+
+  /** Records an upload that has ended under a key, unless the key has one that may still count. */
+  boolean addUnlessUsed(String key, Upload ended) {
+    var request = Command.BeginUpload.newBuilder().setUpload(ended).setKey(key).build();
+    if (ofKey(request).filter(it -> it.getState() != Upload.State.ABORTED).isPresent()) {
+      return false;
+    }
+    uploads.put(ended, ended.getId());
+    keys.put(StringValue.of(ended.getId()), key(request));
+    return true;
+  }
+
   private static String[] key(Command.BeginUpload request) {
     Upload wanted = request.getUpload();
     return new String[] {wanted.getUser(), wanted.getDocument(), request.getKey()};
@@ -330,7 +364,7 @@ final class Uploads {
     return timeline.isGuarded() ? next.setUsedRevision(timeline.nextRevision()) : next;
   }
 
-  private Upload close(Upload upload, Upload.State state) {
+  Upload close(Upload upload, Upload.State state) {
     timeline.cancel(upload.getLeasedUntil(), Timeline.Purpose.UPLOAD_LEASE, upload.getId());
     open.delete(upload.getDocument(), upload.getId());
     List<Result.Part> saved = progress(upload.getId());
@@ -344,7 +378,7 @@ final class Uploads {
     return upload.getState() == Upload.State.OPEN && upload.getLeasedUntil() > timeline.now();
   }
 
-  private Upload openAttempt(String id, int attempt) {
+  Upload openAttempt(String id, int attempt) {
     Upload upload = existing(id);
     if (!isOpen(upload)) {
       String why =
@@ -389,7 +423,7 @@ final class Uploads {
     }
   }
 
-  private Upload existing(String id) {
+  Upload existing(String id) {
     return get(id).orElseThrow(Uploads::noSuchUpload);
   }
 

@@ -1,0 +1,16 @@
+package io.spinecut.cluster.backup;
+
+import com.google.protobuf.ByteString;
+
+/** What a client is asked to do in its folder. docs/reference/backups.md states each. */
+public sealed interface FolderStep {
+  record ListFiles(String folder, String start) implements FolderStep {}
+
+  record Read(String path, long offset, int length) implements FolderStep {}
+
+  /** Writes to the temporary file. After the last block, that is synced and gets the path. */
+  record Write(String path, String temporary, long offset, ByteString data, boolean last)
+      implements FolderStep {}
+
+  record Delete(String path) implements FolderStep {}
+}
