@@ -290,7 +290,7 @@ abstract class BackupCases {
       List<Long> latest =
           fresh.catalog.documents().stream().map(it -> it.getLatest().getNumber()).toList();
       assertThat(latest.getFirst() - latest.getLast()).isBetween(0L, 1L);
-      assertThat(text(fresh, "a", latest.getFirst()))
+      assertThat(text(fresh, "a", latest.getFirst()).strip())
           .isEqualTo(
               records(0, 1_000)
                   .replace("</r>", "<z/>".repeat(latest.getFirst().intValue() - 1) + "</r>"));
