@@ -50,6 +50,9 @@ The coordinator sees the same connections, bytes and times in both. The released
 | A condition in the catalog's log | A new format, and a second path while voters are upgraded |
 | Requiring tickets for aborts, results, drains and tokens too | None of them deletes an acknowledged version |
 
-**What `If-Match` doesn't give.** It compares only the number. So a proxy's late `keep 1` can follow a `keep 0` on the same version, and a late removal can follow a repeated acknowledgement of it. The refusal names the ticket first, and the manual says when to prefer it.
+**What `If-Match` doesn't give.** It compares only the number. A late removal can so follow a repeated acknowledgement of that version. The refusal names the ticket first.
+
+At first a proxy's late `keep 1` could also follow a `keep 0` on the same version, and the manual said so. But a note is no fix. Format 7 now records the version at which a retention was last set, and a second one without a ticket gets 428 if it keeps fewer.
+`changed_revision` couldn't serve, since showing a version again counts as a change. Refusing every second retention would have broken a plain repeat. The test is `ClusterConditionsTest.aRetentionThatMayBeLate…`.
 
 **Tests.** `ClusterAccessTest.aRemovalThatAProxyHeldBack…`, which had been expected to fail, and `ClusterConditionsTest.aRemovalNeedsATicketOrTheLatestVersion`.

@@ -3,6 +3,7 @@ package io.spinecut.cluster.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
+import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
@@ -42,7 +43,7 @@ final class ErrorReplies {
     context.res().resetBuffer();
     int status =
         switch (error.kind()) {
-          case INVALID -> error.code().equals(Tickets.REQUIRED) ? 428 : 400;
+          case INVALID -> error.code().equals(Refusals.PRECONDITION_REQUIRED) ? 428 : 400;
           case UNAUTHENTICATED -> 401;
           case FORBIDDEN -> 403;
           case NOT_FOUND -> 404;

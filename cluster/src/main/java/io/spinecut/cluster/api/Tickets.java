@@ -35,9 +35,6 @@ public final class Tickets {
   /** The header in which a write names the upload that was begun for it. */
   private static final String UPLOAD = "Spinecut-Upload";
 
-  /** The code of the refusal that has the status 428. */
-  static final String REQUIRED = "PRECONDITION_REQUIRED";
-
   private static final Pattern BEGINNING =
       Pattern.compile("/v1/(uploads(/append)?|documents/[^/]+/[^/]+/begin)");
   private static final Pattern TICKET = Pattern.compile("(\\d{1,18})-(\\d{1,18})-[0-9a-f-]{36}");
@@ -104,7 +101,7 @@ public final class Tickets {
     OptionalLong expected = Conditions.latestVersion(context);
     if (expected.isEmpty() && Requests.parameter(context, PARAMETER).isEmpty()) {
       throw SpinecutException.invalid(
-          REQUIRED,
+          Refusals.PRECONDITION_REQUIRED,
           "This request could arrive late and delete newer versions, so nothing was changed. Send it with the parameter 'ticket' from GET /v1/ticket, or with the header 'If-Match: LATEST_VERSION'. Or run: "
               + command);
     }

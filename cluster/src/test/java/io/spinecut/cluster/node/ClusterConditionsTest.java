@@ -3,6 +3,7 @@ package io.spinecut.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,31 @@ class ClusterConditionsTest {
 
     admin.send(method, path + rest, body, "If-Match", "2").expect(200);
     assertThat(admin.get(path).json().path("versions")).hasToString(left);
+  }
+
+  @Test
+  void aRetentionThatMayBeLateDeletesNothingThatAnotherOnItsVersionKept() {
+    String path = "/v1/documents/kept";
+    for (int version = 1; version <= 4; version++) {
+      admin.ingest("kept", "<r/>");
+    }
+    IntFunction<ApiUser.Reply> keep =
+        count ->
+            admin.send(
+                "PUT",
+                path + "/retention",
+                "{\"keepVersions\":%d}".formatted(count),
+                "If-Match",
+                "4");
+    keep.apply(0).expect(200);
+    assertThat(keep.apply(1).refusal(428)).isEqualTo("PRECONDITION_REQUIRED");
+    assertThat(admin.get(path).json().path("versions")).hasToString("[1,2,3,4]");
+
+    admin.keep("kept", 3).expect(200);
+    keep.apply(3).expect(200);
+    keep.apply(2).expect(428);
+    keep.apply(5).expect(200);
+    assertThat(admin.get(path).json().path("versions")).hasToString("[2,3,4]");
   }
 
   @Test

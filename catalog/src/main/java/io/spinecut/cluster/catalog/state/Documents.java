@@ -541,10 +541,24 @@ final class Documents implements QueryVersions.Source {
     if (retention.getKeepVersions() < 0) {
       throw SpinecutException.invalid("BAD_RETENTION", "Keep 1 or more versions, or 0 for all.");
     }
-    trim(withRetention(changed(existing(retention.getDocument())), retention.getKeepVersions()));
+    Document.Builder document = changed(existing(retention.getDocument()));
+    if (timeline.isFormat7()) {
+      document.setRetainedNumber(document.getLastNumber());
+    }
+    trim(withRetention(document, retention.getKeepVersions()));
     if (retention.getKeepVersions() > 0) {
       backedUp.makeRoom(retention.getDocument());
     }
+  }
+
+  /** Whether it would keep fewer versions than one that was set since the latest was stored. */
+  boolean undercutsNewRetention(Command.Retention retention) {
+    Document document = document(retention.getDocument());
+    int kept = document.getRetentionSuspended() ? 0 : document.getKeepVersions();
+    return document.hasLatest()
+        && document.getRetainedNumber() >= document.getLatest().getNumber()
+        && retention.getKeepVersions() > 0
+        && (kept == 0 || retention.getKeepVersions() < kept);
   }
 
   private static Document.Builder withRetention(Document.Builder document, int keepVersions) {

@@ -49,6 +49,11 @@ final class Mandates {
       case SET_RETENTION -> {
         String name = command.getSetRetention().getDocument();
         checkUnchanged(mandate, name, documents.changedRevision(name));
+        // If-Match can't tell which of two retentions on one version was sent first.
+        if (mandate.getTicket().isEmpty()
+            && documents.undercutsNewRetention(command.getSetRetention())) {
+          throw Refusals.ticketRequired(name, command.getSetRetention().getKeepVersions());
+        }
       }
       case ABORT_UPLOAD -> checkUnused(mandate, command.getAbortUpload().getUploadId());
       case END_RESULTS ->

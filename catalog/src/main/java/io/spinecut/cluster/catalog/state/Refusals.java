@@ -9,6 +9,9 @@ public final class Refusals {
   /** The code for a change whose subject has changed since its mandate's revision. */
   public static final String OVERTAKEN = "REQUEST_OVERTAKEN";
 
+  /** The code of the refusals that have the status 428. */
+  public static final String PRECONDITION_REQUIRED = "PRECONDITION_REQUIRED";
+
   private Refusals() {}
 
   public static SpinecutException tokenInvalid() {
@@ -40,6 +43,13 @@ public final class Refusals {
 
   public static SpinecutException conflict(String code, String message) {
     return new SpinecutException(Kind.CONFLICT, code, message);
+  }
+
+  static SpinecutException ticketRequired(String document, int keepVersions) {
+    return SpinecutException.invalid(
+        PRECONDITION_REQUIRED,
+        "A retention that keeps more was set on this same version, and this request could be older, so nothing was changed. Send it with the parameter 'ticket' from GET /v1/ticket. Or run: spinecut keep %s %d"
+            .formatted(document, keepVersions));
   }
 
   public static SpinecutException noSuchDocument(String document) {
