@@ -116,6 +116,12 @@ public final class Recording {
     /** The text of an element or document node, in the format that it came from. */
     byte[] play(byte[] recording);
 
+    /** Begins the text of one element, whose nodes the visitor is to be shown. */
+    DocumentVisitor begin(Label root);
+
+    /** Gives that text. */
+    byte[] end();
+
     /** A new one, for one thread. */
     static Player create() {
       return Players.PROVIDER.get();

@@ -9,6 +9,7 @@ import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.operator.text.Serialization.Declaring;
+import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.DocumentName;
 import java.util.List;
@@ -35,6 +36,9 @@ public interface Derivation {
 
     /** Has every row of the query stored on the {@link #shelf}, in place of any before. */
     Query.Result store(Query query);
+
+    /** The same for the rows of several queries, which are left as sorted runs. */
+    List<Run> sortIntoRuns(List<Query> queries);
 
     Shelf shelf();
   }

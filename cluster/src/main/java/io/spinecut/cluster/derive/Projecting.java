@@ -1,28 +1,40 @@
 package io.spinecut.cluster.derive;
 
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.rounds.Crew;
-import io.spinecut.cluster.rounds.Inlet;
 import io.spinecut.cluster.rounds.Slices;
+import io.spinecut.cluster.rounds.SortedRows;
 import io.spinecut.cluster.rounds.proto.Drafting;
+import io.spinecut.cluster.rounds.proto.Findings;
 import io.spinecut.cluster.rounds.proto.Task;
 import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.formats.Passage;
 import io.spinecut.query.Query;
+import io.spinecut.query.materialize.GroupSizes;
 import io.spinecut.query.materialize.ProjectionPlan;
 import io.spinecut.query.materialize.ProjectionText;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection;
+import io.spinecut.query.wire.Wire;
 import io.spinecut.results.rows.Buffer;
-import io.spinecut.results.store.Block;
-import io.spinecut.results.store.StoredTable;
-import java.io.OutputStream;
-import java.util.ArrayList;
+import io.spinecut.results.rows.Cells;
+import io.spinecut.results.store.KeyRange;
+import io.spinecut.results.store.Run;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
-import java.util.Objects;
 
 /** A projection of one version: a copy of some rows, nested under their key. */
 public final class Projecting implements Derivation {
+  /** A query reads a chunk of narrow rows in a few ms, so it needs fewer than a document has. */
+  private static final int CHUNKS_PER_CORE = 4;
+
+  private static final int LEAST_SLICE_BYTES = 4 << 20;
+  private static final int MOST_SLICE_BYTES = 12 << 20;
+
+  /** Only rows whose keys are told apart by their start can be cut into ranges. */
+  private static final int MOST_RANGE_BYTES = 64 << 20;
+
   private final Definition definition;
 
   public Projecting(Definition definition) {
@@ -39,80 +51,82 @@ public final class Projecting implements Derivation {
     return Query.parse(definition.rowsText());
   }
 
+  /**
+   * Nobody resumes a build that has met a fault. So that is final, which ends its upload and frees
+   * its drafts at once.
+   */
   @Override
   public Outcome draft(Source source, Crew crew) {
+    try {
+      return build(source, crew);
+    } catch (SpinecutException e) {
+      throw e.retryable() ? Refusals.conflict(e.code(), String.valueOf(e.getMessage())) : e;
+    }
+  }
+
+  private Outcome build(Source source, Crew crew) {
     Root root = source.isXml() ? source.root() : Root.JSON_ARRAY;
     ProjectionPlan plan = ProjectionPlan.of(definition, source.isXml(), root.rows(), source::page);
-    ByteString projection = ByteString.copyFrom(plan.projection().toBytes());
-    StoredTable table = Objects.requireNonNull(source.store(plan.listing()).table());
-    long names = ProjectionText.mostBytesOfNames(plan.projection());
-    List<List<Block>> slices =
-        Inlet.cut(
-            table.blocks(),
-            crew.sliceBytes(table.blocks().stream().mapToLong(it -> size(it, names)).sum()),
-            Long.MAX_VALUE,
-            it -> size(it, names));
-    crew.draft(
-        root.frame(),
-        slices.size(),
-        at ->
-            Task.newBuilder()
-                .setProject(projection)
-                .addInputs(Inlet.describe(withBlockBefore(slices, at), source.shelf())));
-    return new Outcome(
-        Origin.newBuilder().setRows(table.rows()).setProjection(projection), List.of());
-  }
-
-  private static long size(Block block, long namesInRow) {
-    return block.size() + namesInRow * block.rows();
-  }
-
-  /** That block has the key of the group in which the slice begins. */
-  private static List<Block> withBlockBefore(List<List<Block>> slices, int at) {
-    List<Block> blocks = new ArrayList<>(slices.get(at));
-    if (at > 0) {
-      blocks.addFirst(slices.get(at - 1).getLast());
+    List<Run> runs = source.sortIntoRuns(plan.listings());
+    List<KeyRange> slices =
+        SortedRows.ranges(runs, rangeBytes(runs, plan.projection(), crew), crew, source.shelf());
+    if (slices.stream().anyMatch(it -> it.merge().bytes() > MOST_RANGE_BYTES)) {
+      throw Definition.refusal("too many rows have keys that begin with the same 255 bytes");
     }
-    return blocks;
+    ByteString uncounted = ByteString.copyFrom(plan.projection().toBytes());
+    List<Findings> findings =
+        crew.draft(
+            root.frame(),
+            slices.size(),
+            at ->
+                Task.newBuilder()
+                    .setProject(uncounted)
+                    .addInputs(SortedRows.describe(slices.get(at), source.shelf())));
+    var sizes = new GroupSizes();
+    findings.forEach(
+        it -> sizes.append(Wire.decode(it.getGroupSizes().toByteArray(), GroupSizes::read)));
+    return new Outcome(
+        Origin.newBuilder()
+            .setRows(runs.stream().mapToLong(Run::rows).sum())
+            .setProjection(ByteString.copyFrom(plan.counted(sizes).toBytes())),
+        List.of());
   }
 
-  /** A worker's part: the text of one slice. */
-  static Passage spell(ByteString description, Drafting slice, Inlet rows) {
-    Projection projection = Projection.fromBytes(description.toByteArray());
+  /** How many bytes of the runs make one chunk. */
+  private static long rangeBytes(List<Run> runs, Projection projection, Crew crew) {
+    long text = textBytes(runs, projection);
+    long even =
+        Math.clamp(text / CHUNKS_PER_CORE / crew.cores(), LEAST_SLICE_BYTES, MOST_SLICE_BYTES);
+    double stored = (double) runs.stream().mapToLong(Run::bytes).sum();
+    return (long) Math.ceil(Math.min(even, crew.mostSliceBytes()) * stored / text);
+  }
+
+  /** About the most that the rows take as text. */
+  private static long textBytes(List<Run> runs, Projection projection) {
     long names = ProjectionText.mostBytesOfNames(projection);
-    long bytes = rows.blocks().stream().mapToLong(it -> size(it, names)).sum();
-    Buffer text = Slices.begin(slice, Math.toIntExact(bytes));
-    var writer = new ProjectionText(projection, new Appender(text));
+    return runs.stream().mapToLong(it -> it.bytes() + names * it.rows()).sum();
+  }
+
+  /** The text of one slice, and the sizes of its groups. */
+  record Spelled(Passage text, Findings findings) {}
+
+  /** A worker's part. {@code pause} is called for each row. */
+  static Spelled spell(ByteString description, Drafting slice, KeyRange rows, Runnable pause) {
+    Projection projection = Projection.fromBytes(description.toByteArray());
+    Buffer text = Slices.begin(slice, Math.toIntExact(textBytes(rows.merge().runs(), projection)));
+    var writer = new ProjectionText(projection, text.appender());
+    Cells cells = new Cells();
+    rows.forEachRow(
+        earlier -> writer.skip(earlier.cells(cells)),
+        row -> {
+          pause.run();
+          writer.write(row.cells(cells));
+        });
     boolean isFirst = slice.getSlice() == 0;
     boolean isLast = slice.getSlice() == slice.getSlices() - 1;
-    int earlier = isFirst ? 0 : rows.blocks().getFirst().rows();
-    rows.forEachRow((row, at) -> {
-      if (at < earlier) {
-        writer.skip(row);
-      } else {
-        writer.write(row);
-      }
-    });
-    writer.finish(isLast);
+    ByteString sizes = ByteString.copyFrom(Wire.encode(writer.finish(isLast)::write));
     int descent = writer.depth() * ((isFirst ? 1 : 0) - (isLast ? 1 : 0));
-    return Slices.end(slice, text, '}', descent);
-  }
-
-  private static final class Appender extends OutputStream {
-    private final Buffer text;
-
-    Appender(Buffer text) {
-      this.text = text;
-    }
-
-    @Override
-    public void write(int next) {
-      text.put(next);
-    }
-
-    @Override
-    public void write(byte[] bytes, int from, int length) {
-      text.put(bytes, from, from + length);
-    }
+    return new Spelled(
+        Slices.end(slice, text, '}', descent), Findings.newBuilder().setGroupSizes(sizes).build());
   }
 }

@@ -9,6 +9,7 @@ import io.spinecut.cluster.ingest.IngestWorker;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
 import io.spinecut.cluster.rounds.Inlet;
 import io.spinecut.cluster.rounds.Scatter;
+import io.spinecut.cluster.rounds.SortedRows;
 import io.spinecut.cluster.rounds.proto.Input;
 import io.spinecut.cluster.rounds.proto.Report;
 import io.spinecut.cluster.rounds.proto.RoundsGrpc;
@@ -16,6 +17,8 @@ import io.spinecut.cluster.rounds.proto.Task;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.formats.Passage;
 import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.results.store.KeyRange;
+import io.spinecut.results.store.Merge;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.memory.Heap;
 import java.util.List;
@@ -65,9 +68,31 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
     Shelf.Opener shelves =
         own -> opener.open(ByteString.copyFrom(own).concat(shared).toByteArray());
     long bytes = task.getInputsList().stream().mapToLong(Input::getBytes).sum();
-    Supplier<Report> work =
-        () -> task.hasDrafting() ? draft(task, shelves) : scatter(task, shelves);
-    return memory.within(GROWTH * bytes, () -> Heap.within(work));
+    return memory.within(GROWTH * bytes, () -> Heap.within(() -> perform(task, shelves)));
+  }
+
+  private Report perform(Task task, Shelf.Opener shelves) {
+    return switch (task.getStepCase()) {
+      case MERGE -> merge(task.getInputs(0), shelves);
+      case PROJECT -> project(task, shelves);
+      default -> task.hasDrafting() ? draft(task, spell(task, shelves)) : scatter(task, shelves);
+    };
+  }
+
+  private Report merge(Input input, Shelf.Opener shelves) {
+    Merge merge = SortedRows.fetchMerge(input, shelves);
+    return SortedRows.deliver(compute(() -> merge.runInMemory(compute::giveWay)), input, shelves);
+  }
+
+  private Report project(Task task, Shelf.Opener shelves) {
+    Projecting.Spelled slice = spellGroups(task, shelves);
+    return draft(task, slice.text()).toBuilder().setFindings(slice.findings()).build();
+  }
+
+  private Projecting.Spelled spellGroups(Task task, Shelf.Opener shelves) {
+    KeyRange rows = SortedRows.fetchRange(task.getInputs(0), shelves);
+    return compute(
+        () -> Projecting.spell(task.getProject(), task.getDrafting(), rows, compute::giveWay));
   }
 
   private Report scatter(Task task, Shelf.Opener shelves) {
@@ -79,8 +104,7 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
     return report.build();
   }
 
-  private Report draft(Task task, Shelf.Opener shelves) {
-    Passage passage = spell(task, shelves);
+  private Report draft(Task task, Passage passage) {
     SourceSlice slice = passage.toSlice();
     TokenizeRequest request =
         TokenizeRequest.newBuilder()

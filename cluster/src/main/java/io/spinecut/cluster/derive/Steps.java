@@ -39,7 +39,6 @@ final class Steps {
   static Passage spell(Task task, Inlet in) {
     return switch (task.getStepCase()) {
       case LIST -> Listing.spell(task.getList(), task.getDrafting(), in);
-      case PROJECT -> Projecting.spell(task.getProject(), task.getDrafting(), in);
       case SPELL -> Spelling.spell(task.getSpell(), task.getDrafting(), in);
       default -> throw unknown();
     };

@@ -11,6 +11,8 @@ import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.operator.sink.Vocabulary;
+import io.spinecut.results.store.Run;
+import io.spinecut.results.store.RunShelf;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.DocumentName;
 import java.util.List;
@@ -90,6 +92,17 @@ final class StoredSource implements Derivation.Source, AutoCloseable {
     freeRows();
     rows = crew.newShelf();
     return runner.run(versions, query, new Page(0, 0, true).storingOn(shelf()));
+  }
+
+  @Override
+  public List<Run> sortIntoRuns(List<Query> queries) {
+    freeRows();
+    rows = crew.newShelf();
+    Page all = new Page(0, 0, true).storingOn(new RunShelf(shelf()));
+    return queries.stream()
+        .flatMap(
+            it -> Objects.requireNonNull(runner.run(versions, it, all).table()).runs().stream())
+        .toList();
   }
 
   @Override

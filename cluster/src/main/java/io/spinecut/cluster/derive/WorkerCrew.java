@@ -8,8 +8,10 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.ingest.Assembly;
+import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.rounds.Crew;
+import io.spinecut.cluster.rounds.proto.Findings;
 import io.spinecut.cluster.rounds.proto.Frame;
 import io.spinecut.cluster.rounds.proto.Report;
 import io.spinecut.cluster.rounds.proto.RoundsGrpc;
@@ -22,8 +24,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Runs one derivation's tasks on the cluster's workers, and knows how far it has come. */
 final class WorkerCrew implements Crew {
@@ -66,8 +70,15 @@ final class WorkerCrew implements Crew {
   }
 
   @Override
+  public int mostSliceBytes() {
+    return assembly.mostSliceBytes();
+  }
+
+  @Override
   public StoredResults.Temporary newShelf() {
-    return results.temporary(user);
+    return user.equals(QueryService.PROJECTING_USER)
+        ? results.temporaryOfBuild(user)
+        : results.temporary(user);
   }
 
   @Override
@@ -77,8 +88,9 @@ final class WorkerCrew implements Crew {
   }
 
   @Override
-  public void draft(Frame frame, int count, IntFunction<Task.Builder> tasks) {
+  public List<Findings> draft(Frame frame, int count, IntFunction<Task.Builder> tasks) {
     begin("writing", count);
+    var findings = new AtomicReferenceArray<Findings>(count);
     assembly.draft(
         Format.parse(frame.getFormat()),
         count,
@@ -89,8 +101,11 @@ final class WorkerCrew implements Crew {
               .setFrame(at == 0 ? frame : frame.toBuilder().clearHead().build())
               .setSlice(at)
               .setSlices(count);
-          return perform(task, worker).getDraft();
+          Report report = perform(task, worker);
+          findings.set(at, report.getFindings());
+          return report.getDraft();
         });
+    return IntStream.range(0, count).mapToObj(findings::get).toList();
   }
 
   private Report perform(Task.Builder task, Member worker) {

@@ -98,8 +98,11 @@ public final class Assembly {
   }
 
   public int sliceBytes(long textBytes) {
-    int most = services.peers().settings().maxSliceBytes();
-    return SliceSizes.of(textBytes, services.roster().workers(), most).at(0);
+    return SliceSizes.of(textBytes, services.roster().workers(), mostSliceBytes()).at(0);
+  }
+
+  public int mostSliceBytes() {
+    return services.peers().settings().maxSliceBytes();
   }
 
   /**

@@ -100,7 +100,7 @@ final class BuildQueue {
     int faults = isFault ? earlier + 1 : 0;
     if (isWasted) {
       long least = LEAST_REST.toNanos() << Math.min(earlier, MOST_DOUBLINGS);
-      long nanos = Math.max(least, REST_PER_BUILD_TIME * took);
+      long nanos = isFault ? least : Math.max(least, REST_PER_BUILD_TIME * took);
       rests.put(key, new Rest(now, nanos, entry.getLatestVersion(), faults));
     }
     return faults;

@@ -37,8 +37,8 @@ public final class ProjectionBuilder {
   /** A build that takes longer is stopped. */
   private static final Duration LONGEST_BUILD = Duration.ofHours(3);
 
-  /** After so many faults in a row, an automatic one is shelved for the next time. */
-  private static final int MOST_FAULTS = 5;
+  /** After so many faults in a row, which take four minutes at least, it is listed as failed. */
+  private static final int MOST_FAULTS = 8;
 
   private static final Duration SHELVED_FOR_FAULTS = Duration.ofHours(1);
 
@@ -98,10 +98,10 @@ public final class ProjectionBuilder {
       begin(name);
       view.refresh();
     } catch (SpinecutException e) {
-      LOG.info("projection {} was not built: {}", name, e.code());
-      fault = e.code();
+      LOG.info("projection {} was not built: {}", name, reason(e));
+      fault = reason(e);
     } finally {
-      end(entry, fault);
+      end(entry, name, fault);
     }
   }
 
@@ -116,7 +116,7 @@ public final class ProjectionBuilder {
   }
 
   /** A build whose version has been outdated may fail for that alone, which is no fault. */
-  private void end(ProjectionEntry entry, String fault) {
+  private void end(ProjectionEntry entry, ProjectionName name, String fault) {
     Optional<ProjectionEntry> pending =
         view.projections(entry.getDocument()).stream()
             .filter(it -> it.getId().equals(entry.getId()))
@@ -125,17 +125,28 @@ public final class ProjectionBuilder {
     boolean isFault =
         pending.filter(it -> it.getLatestVersion() == entry.getLatestVersion()).isPresent();
     int faults = queue.end(entry, pending.isPresent(), isFault, System.nanoTime());
-    if (faults >= MOST_FAULTS && entry.getAutomatic()) {
-      try {
-        catalog.shelveProjection(
-            entry.getDocument(),
-            entry.getId(),
-            SHELVED_FOR_FAULTS,
-            "%d builds in a row have failed, the last with %s".formatted(faults, fault));
-      } catch (SpinecutException e) {
-        LOG.info("projection {} was not shelved: {}", entry.getId(), e.code());
-      }
+    if (faults >= MOST_FAULTS) {
+      giveUp(
+          entry, name, "%d builds in a row have failed, the last with %s".formatted(faults, fault));
     }
+  }
+
+  private void giveUp(ProjectionEntry entry, ProjectionName name, String reason) {
+    try {
+      if (entry.getAutomatic()) {
+        catalog.shelveProjection(entry.getDocument(), entry.getId(), SHELVED_FOR_FAULTS, reason);
+      } else {
+        catalog.failProjection(name, ByteString.copyFromUtf8(reason));
+      }
+    } catch (SpinecutException e) {
+      LOG.info("projection {} was not given up: {}", name, e.code());
+    }
+  }
+
+  private static String reason(SpinecutException failure) {
+    String reason =
+        failure.code() + ": " + String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+    return reason.substring(0, Math.min(reason.length(), LONGEST_FAILURE));
   }
 
   /** An error that the version decides is recorded. After any other, it is built again. */
@@ -150,11 +161,7 @@ public final class ProjectionBuilder {
           || e.kind() == SpinecutException.Kind.NOT_FOUND) {
         throw e;
       }
-      String reason =
-          e.code() + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-      catalog.failProjection(
-          name,
-          ByteString.copyFromUtf8(reason.substring(0, Math.min(reason.length(), LONGEST_FAILURE))));
+      catalog.failProjection(name, ByteString.copyFromUtf8(reason(e)));
     }
   }
 

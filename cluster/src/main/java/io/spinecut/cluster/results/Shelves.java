@@ -13,11 +13,14 @@ import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Race;
 import io.spinecut.cluster.storage.Replicator;
+import io.spinecut.cluster.storage.Spread;
 import io.spinecut.cluster.storage.Suspects;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Room;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -128,7 +131,9 @@ final class Shelves implements Shelf.Opener {
         .toList();
   }
 
-  /** Sends a file to three machines, of which this is one if it can be. */
+  /**
+   * Sends a file to three machines, or that of a build to one. This is one of them if it can be.
+   */
   Replicator.Outcome put(List<Member> keepers, PutRequest request) {
     long seed = ThreadLocalRandom.current().nextLong();
     BiFunction<Member, Keeping, Boolean> put =
@@ -136,10 +141,25 @@ final class Shelves implements Shelf.Opener {
           worker.put(request.toBuilder().setDisk(keeper.getDiskId()).build());
           return true;
         };
+    if (ResultSpace.isOfBuild(request.getUpload())) {
+      return putOnce(keepers, put);
+    }
     return replicator.replicate(
         new Replicator.Choice(keepers, List.of(ownDisk), seed),
         WRITING,
         keeper -> attempt(keeper, put));
+  }
+
+  private Replicator.Outcome putOnce(
+      List<Member> keepers, BiFunction<Member, Keeping, Boolean> put) {
+    List<Member> takers = new ArrayList<>(keepers.stream().filter(Spread::takesCopies).toList());
+    Collections.shuffle(takers, ThreadLocalRandom.current());
+    Map<Boolean, List<Race.Reply<Boolean>>> bySuccess =
+        race(bestFirst(takers), WRITING.patience(), put).stream()
+            .collect(Collectors.partitioningBy(it -> it.failure() == null));
+    return new Replicator.Outcome(
+        bySuccess.getOrDefault(true, List.of()).stream().map(Race.Reply::worker).toList(),
+        bySuccess.getOrDefault(false, List.of()));
   }
 
   /** Calls workers in turn until one succeeds. Returns the replies so far, failures included. */

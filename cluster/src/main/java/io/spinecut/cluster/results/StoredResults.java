@@ -274,6 +274,12 @@ public final class StoredResults {
     return failure.code().equals(WorkerShelf.NO_ROOM);
   }
 
+  /** Whether reading failed since no copy is left, or none on a worker that is thought alive. */
+  public static boolean isLoss(SpinecutException failure) {
+    return failure.code().equals(WorkerShelf.LOST)
+        || failure.code().equals(WorkerShelf.HOLDERS_DOWN);
+  }
+
   /** Keeps a query's versions from retention, and tells whether later pages can be computed. */
   public boolean holdForPages(QueryEntry entry, Duration hold) {
     QueryVersions versions = QueryVersions.of(entry);
@@ -313,7 +319,16 @@ public final class StoredResults {
 
   /** For rows that only this coordinator reads. */
   public Temporary temporary(String user) {
-    Lease lease = scratch(user);
+    return temporary(scratch(user));
+  }
+
+  /** The same for a build, which can be begun again. So each file has only one copy. */
+  public Temporary temporaryOfBuild(String user) {
+    String upload = Holdings.scratch(ResultSpace.newBuildUpload());
+    return temporary(new Lease(catalog, upload, user, scratchKept));
+  }
+
+  private Temporary temporary(Lease lease) {
     return new Temporary(shelf(lease.upload(), lease.upload(), () -> false), lease::end);
   }
 
@@ -363,7 +378,7 @@ public final class StoredResults {
     try {
       return reading.get();
     } catch (SpinecutException e) {
-      if (e.code().equals(WorkerShelf.LOST) || e.code().equals(WorkerShelf.HOLDERS_DOWN)) {
+      if (isLoss(e)) {
         lost.put(name, files);
         known.invalidate(name);
       }

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.rounds;
 
 import io.spinecut.cluster.results.StoredResults;
+import io.spinecut.cluster.rounds.proto.Findings;
 import io.spinecut.cluster.rounds.proto.Frame;
 import io.spinecut.cluster.rounds.proto.Report;
 import io.spinecut.cluster.rounds.proto.Task;
@@ -17,6 +18,9 @@ public interface Crew {
   /** How much of a text of this length becomes one chunk. */
   int sliceBytes(long textBytes);
 
+  /** No slice should be longer. */
+  int mostSliceBytes();
+
   StoredResults.Temporary newShelf();
 
   /**
@@ -26,6 +30,6 @@ public interface Crew {
    */
   List<Report> run(String stage, int count, IntFunction<Task.Builder> tasks);
 
-  /** Runs the tasks that write the new document's slices. It is the last round. */
-  void draft(Frame frame, int count, IntFunction<Task.Builder> tasks);
+  /** Runs the tasks that write the new document's slices, as the last round, for their findings. */
+  List<Findings> draft(Frame frame, int count, IntFunction<Task.Builder> tasks);
 }

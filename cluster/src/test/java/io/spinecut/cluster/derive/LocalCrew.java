@@ -8,6 +8,7 @@ import io.spinecut.cluster.rounds.Crew;
 import io.spinecut.cluster.rounds.Inlet;
 import io.spinecut.cluster.rounds.Scatter;
 import io.spinecut.cluster.rounds.proto.Drafting;
+import io.spinecut.cluster.rounds.proto.Findings;
 import io.spinecut.cluster.rounds.proto.Frame;
 import io.spinecut.cluster.rounds.proto.Input;
 import io.spinecut.cluster.rounds.proto.Report;
@@ -33,6 +34,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -71,6 +73,11 @@ final class LocalCrew implements Crew {
   }
 
   @Override
+  public int mostSliceBytes() {
+    return sliceBytes;
+  }
+
+  @Override
   public StoredResults.Temporary newShelf() {
     File own = folder.resolve(UUID.randomUUID().toString()).toFile();
     assertThat(own.mkdir()).isTrue();
@@ -103,7 +110,7 @@ final class LocalCrew implements Crew {
   }
 
   @Override
-  public void draft(Frame frame, int count, IntFunction<Task.Builder> tasks) {
+  public List<Findings> draft(Frame frame, int count, IntFunction<Task.Builder> tasks) {
     SliceChain chain = new SliceChain(Format.parse(frame.getFormat()));
     List<Draft> drafts = new ArrayList<>();
     for (int at = 0; at < count; at++) {
@@ -120,6 +127,7 @@ final class LocalCrew implements Crew {
       drafts.add(Draft.of(MemorySegment.ofArray(draft.toByteArray())));
     }
     export(chain, drafts);
+    return Collections.nCopies(count, Findings.getDefaultInstance());
   }
 
   private void export(SliceChain chain, List<Draft> drafts) {

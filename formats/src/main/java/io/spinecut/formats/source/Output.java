@@ -11,11 +11,16 @@ import java.io.UncheckedIOException;
 public final class Output {
 
   private final OutputStream out;
-  private final byte[] buffer = new byte[64 << 10];
+  private final byte[] buffer;
   private int length;
 
   public Output(OutputStream out) {
+    this(out, 64 << 10);
+  }
+
+  public Output(OutputStream out, int bufferBytes) {
     this.out = out;
+    this.buffer = new byte[bufferBytes];
   }
 
   public Output write(char ascii) {
@@ -27,8 +32,26 @@ public final class Output {
   }
 
   public Output write(String text) {
-    for (byte next : text.getBytes(UTF_8)) {
-      write((char) next);
+    for (int at = 0; at < text.length(); at++) {
+      if (text.charAt(at) > 127) {
+        byte[] rest = text.substring(at).getBytes(UTF_8);
+        return write(rest, 0, rest.length);
+      }
+      write(text.charAt(at));
+    }
+    return this;
+  }
+
+  /** Writes some bytes as they are. */
+  public Output write(byte[] bytes, int start, int end) {
+    for (int at = start; at < end; ) {
+      if (length == buffer.length) {
+        drain();
+      }
+      int count = Math.min(end - at, buffer.length - length);
+      System.arraycopy(bytes, at, buffer, length, count);
+      length += count;
+      at += count;
     }
     return this;
   }
@@ -36,14 +59,14 @@ public final class Output {
   /** Writes the text, replacing each ASCII character that has an entry in the table. */
   public Output write(Slice text, String[] escapes) {
     byte[] bytes = text.bytes();
-    for (int at = text.start(); at < text.end(); at++) {
+    int written = text.start();
+    for (int at = written, end = text.end(); at < end; at++) {
       if (bytes[at] >= 0 && escapes[bytes[at]] != null) {
-        write(escapes[bytes[at]]);
-      } else {
-        write((char) bytes[at]);
+        write(bytes, written, at).write(escapes[bytes[at]]);
+        written = at + 1;
       }
     }
-    return this;
+    return write(bytes, written, text.end());
   }
 
   /** Passes on what is buffered. */

@@ -6,11 +6,11 @@ import io.spinecut.query.projection.Projection;
 import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.query.projection.Side;
 import java.util.List;
-import java.util.function.Function;
 
 /**
- * The query that gives a projection's rows in their order. Each has its key as written, the digit
- * of its side if there are two, and then the {@link #cells}.
+ * The query that gives one side's rows in their order, by sort keys that also put them in order
+ * with the other side's. Each has its key as written, the digit of its side if there are two, and
+ * then the {@link #cells}.
  */
 record Listing(Projection projection) {
   /** The cell of a partial column that is there. */
@@ -26,12 +26,8 @@ record Listing(Projection projection) {
     return presentKey(row, side, isXml) + (side.keyKind() == Side.KeyKind.NODE ? "/string()" : "");
   }
 
-  /** The sides share those that they both have. */
-  List<String> cells() {
-    return projection.parts().stream()
-        .flatMap(part -> Column.all(part.columns()).map(it -> cell(part, it)))
-        .distinct()
-        .toList();
+  List<String> cells(Part part) {
+    return Column.all(part.columns()).map(it -> cell(part, it)).distinct().toList();
   }
 
   String cell(Part part, Column.Located at) {
@@ -83,11 +79,9 @@ record Listing(Projection projection) {
     return "exists($row intersect (%s))".formatted(side.rowsText());
   }
 
-  /** A column may be wide or repeated in the other nodes that are listed. */
-  private String rowOf(Side side) {
-    return first().hasRowsOf(last()) && side.ancestry() == null
-        ? "$row"
-        : "$row[. intersect (%s)]".formatted(side.rowsText());
+  /** A column may be wide or repeated in a stand-in. */
+  private static String rowOf(Side side) {
+    return side.ancestry() == null ? "$row" : "$row[. intersect (%s)]".formatted(side.rowsText());
   }
 
   /** Its rows and stand-ins. */
@@ -97,47 +91,20 @@ record Listing(Projection projection) {
         : side.rowsText();
   }
 
-  private Side first() {
-    return projection.parts().getFirst().side();
-  }
-
-  private Side last() {
-    return projection.parts().getLast().side();
-  }
-
   /**
    * @param ofNumbers whether the keys are JSON numbers
    */
-  String text(boolean ofNumbers) {
+  String text(int index, boolean ofNumbers) {
+    Part part = projection.parts().get(index);
+    Side side = part.side();
     boolean isXml = projection.isXml();
-    String written = bySide(it -> writtenKey(rowOf(it), it, isXml));
-    String order =
-        ofNumbers ? bySide(it -> presentKey(rowOf(it), it, isXml) + "/number()") : written;
+    String written = writtenKey(rowOf(side), side, isXml);
+    String order = ofNumbers ? presentKey(rowOf(side), side, isXml) + "/number()" : written;
+    String digit = projection.parts().size() == 1 ? "" : ", '" + index + "'";
     // A group takes the columns of its key from its first row, which a stand-in lacks.
-    String rowsFirst =
-        first().ancestry() == null && last().ancestry() == null
-            ? ""
-            : ", " + bySide(it -> "not(%s)".formatted(isRowOf(it)));
-    String cells = String.join(",\n", cells());
-    if (projection.parts().size() == 1) {
-      return "for $row in (%s) order by %s%s return [%s,\n%s]"
-          .formatted(listed(first()), order, rowsFirst, written, cells);
-    }
-    // A loop that is sorted can list a node twice only through its words.
-    String sides =
-        "concat(if (%s) then '0 ' else '', if (%s) then '1' else '')"
-            .formatted(isListed(first()), isListed(last()));
-    return "for $row in (%s | %s), $side in $row/tokenize(%s)\norder by %s, $side%s return [%s, $side,\n%s]"
-        .formatted(listed(first()), listed(last()), sides, order, rowsFirst, written, cells);
-  }
-
-  private String isListed(Side side) {
-    return first().hasRowsOf(last()) ? "true()" : ". intersect (%s)".formatted(listed(side));
-  }
-
-  private String bySide(Function<Side, String> value) {
-    return projection.parts().size() == 1
-        ? value.apply(first())
-        : "(if ($side = '0') then %s else %s)".formatted(value.apply(first()), value.apply(last()));
+    String rowsFirst = side.ancestry() == null ? "" : ", not(%s)".formatted(isRowOf(side));
+    return "for $row in (%s) order by %s%s%s return [%s%s,\n%s]"
+        .formatted(
+            listed(side), order, digit, rowsFirst, written, digit, String.join(",\n", cells(part)));
   }
 }

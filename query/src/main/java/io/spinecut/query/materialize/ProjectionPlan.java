@@ -13,17 +13,17 @@ import io.spinecut.query.projection.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /**
  * How one version's projection is built.
  *
- * @param listing gives each row in the order of the keys, with the cells that {@link
- *     ProjectionText} takes
+ * @param projection its groups are of any size, until they have been {@link #counted}
+ * @param listings one for each side. Their rows, merged, are what {@link ProjectionText} takes
  */
-public record ProjectionPlan(Projection projection, Query listing) {
+public record ProjectionPlan(Projection projection, List<Query> listings) {
   /**
-   * Surveys the version. It throws {@code BAD_PROJECTION} if that can have no such projection, or
-   * the error that the key gives on some row.
+   * Surveys the version. It throws {@code BAD_PROJECTION} if that can have no such projection.
    *
    * @param declaring what an element of XML has to declare in the projection
    * @param runner answers a query on the version
@@ -35,20 +35,33 @@ public record ProjectionPlan(Projection projection, Query listing) {
       BiFunction<Query, Page, Answer> runner) {
     var inquirer = new Inquirer(runner);
     List<List<Column>> columns = ColumnChoice.of(definition, isXml, inquirer);
-    var survey = new KeySurvey(definition, isXml, inquirer);
-    boolean ofNumbers = survey.holdsNumbers();
+    var survey = KeySurvey.of(definition, isXml, inquirer);
     List<Part> parts = new ArrayList<>();
     for (Side side : definition.sides()) {
-      parts.add(new Part(side, columns.get(parts.size()), survey.mostRows(side)));
+      parts.add(new Part(side, columns.get(parts.size()), Long.MAX_VALUE));
     }
     var projection =
         new Projection(
-            definition,
-            isXml,
-            List.copyOf(parts),
-            survey.isJoinable(),
-            ofNumbers && survey.respellsNumbers());
-    Query listing = Query.parse(new Listing(projection).text(ofNumbers));
-    return new ProjectionPlan(projection, Subtrees.allDeclaring(listing, declaring));
+            definition, isXml, List.copyOf(parts), survey.isJoinable(), survey.respellsNumbers());
+    return new ProjectionPlan(
+        projection,
+        IntStream.range(0, parts.size())
+            .mapToObj(at -> Query.parse(new Listing(projection).text(at, survey.holdsNumbers())))
+            .map(listing -> Subtrees.allDeclaring(listing, declaring))
+            .toList());
+  }
+
+  /** The projection, once all of its rows have been written. */
+  public Projection counted(GroupSizes sizes) {
+    List<Part> parts = new ArrayList<>();
+    for (Part part : projection.parts()) {
+      parts.add(new Part(part.side(), part.columns(), sizes.most(parts.size())));
+    }
+    return new Projection(
+        projection.definition(),
+        projection.isXml(),
+        List.copyOf(parts),
+        projection.isJoinable(),
+        projection.hasRespelledKeys());
   }
 }

@@ -5,21 +5,21 @@ import io.spinecut.formats.xml.XmlWriter;
 import io.spinecut.query.projection.Column;
 import io.spinecut.query.projection.Projection;
 import io.spinecut.query.projection.Side;
+import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.CellKind;
 import io.spinecut.results.rows.Cells;
 import io.spinecut.tree.Slice;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spells one stretch of the rows of a {@link ProjectionPlan#listing} as what lies inside the
+ * Spells one stretch of the rows of a {@link ProjectionPlan#listings} as what lies inside the
  * projection's root. Stretches can be spelled apart, since each needs only the key before it.
  */
 public final class ProjectionText {
-  private static final String[] NO_ESCAPES = new String[128];
-
   /** A column, with the index of its cell. */
   private record Field(Column column, int cell, List<Field> members) {}
 
@@ -31,9 +31,12 @@ public final class ProjectionText {
   private final boolean keyIsNode;
   private final List<Fields> sides;
   private final Output out;
-  private final @Nullable Slice[] values;
+  private final GroupSizes sizes = new GroupSizes();
+  private final Slice[] values;
+  private final boolean[] isPresent;
+  private final Buffer lastKey = new Buffer(64);
   private boolean inGroup;
-  private byte @Nullable [] lastKey;
+  private boolean lacksKey;
   private int side;
 
   public ProjectionText(Projection projection, OutputStream text) {
@@ -48,7 +51,11 @@ public final class ProjectionText {
                     fields(listing, it, "", it.rowColumns()),
                     fields(listing, it, "", it.keyColumns())))
             .toList();
-    values = new Slice[listing.cells().size()];
+    values =
+        Stream.generate(Slice::new)
+            .limit(projection.parts().stream().mapToInt(it -> listing.cells(it).size()).sum())
+            .toArray(Slice[]::new);
+    isPresent = new boolean[values.length];
     out = new Output(text);
   }
 
@@ -59,7 +66,7 @@ public final class ProjectionText {
             new Field(
                 it,
                 listing
-                    .cells()
+                    .cells(part)
                     .indexOf(listing.cell(part, new Column.Located(prefix + it.step(), it))),
                 fields(listing, part, prefix + it.step() + "/", it.members())))
         .toList();
@@ -85,8 +92,12 @@ public final class ProjectionText {
     boolean follows = inGroup;
     boolean isNewKey = takeKey(row.next());
     int next = sideOf(row);
-    Arrays.setAll(values, _ -> valueOf(row.next()));
+    for (int at = 0; row.hasNext(); at++) {
+      isPresent[at] = row.next().kind() != CellKind.EMPTY;
+      values[at].set(row.bytes(), row.start(), row.end());
+    }
     if (isNewKey) {
+      sizes.beginGroup();
       if (follows) {
         closeGroup();
         out.write(isXml ? "" : ",");
@@ -100,6 +111,7 @@ public final class ProjectionText {
     } else if (!isXml) {
       out.write(',');
     }
+    sizes.addRows(side, lacksKey ? 0 : 1);
     List<Field> rowFields = sides.get(side).row;
     if (isXml) {
       writeElement(rowsName, rowFields);
@@ -109,26 +121,26 @@ public final class ProjectionText {
   }
 
   /** Ends the stretch, and the last group too if no other stretch follows. */
-  public void finish(boolean isLast) {
+  public GroupSizes finish(boolean isLast) {
     if (isLast) {
       closeGroup();
     }
     out.drain();
+    return sizes;
   }
 
   /** Returns whether it begins a group. */
   private boolean takeKey(Cells key) {
     boolean isMissing = key.kind() == CellKind.EMPTY;
-    byte[] last = lastKey;
     if (inGroup
-        && (last == null
-            ? isMissing
-            : !isMissing
-                && Arrays.equals(last, 0, last.length, key.bytes(), key.start(), key.end()))) {
+        && isMissing == lacksKey
+        && Arrays.equals(lastKey.bytes(), 0, lastKey.size(), key.bytes(), key.start(), key.end())) {
       return false;
     }
     inGroup = true;
-    lastKey = isMissing ? null : Arrays.copyOfRange(key.bytes(), key.start(), key.end());
+    lacksKey = isMissing;
+    lastKey.clear();
+    lastKey.put(key);
     return true;
   }
 
@@ -140,20 +152,21 @@ public final class ProjectionText {
     return digit.bytes()[digit.start()] - '0';
   }
 
-  private static @Nullable Slice valueOf(Cells cell) {
-    return cell.kind() == CellKind.EMPTY
-        ? null
-        : new Slice().set(cell.bytes(), cell.start(), cell.end());
+  private @Nullable Slice valueOf(Field field) {
+    return isPresent[field.cell] ? values[field.cell] : null;
   }
 
   /** A null groups with a missing key, so their group has neither. */
   private void openPart(int next) {
     side = next;
-    List<Field> key = keyIsNode && lastKey == null ? List.of() : sides.get(side).key;
+    List<Field> key = keyIsNode && lacksKey ? List.of() : sides.get(side).key;
     if (isXml) {
       writeStartAndContent(partName(), key);
     } else {
-      out.write(sides.size() == 1 ? "{" : "\"" + partName() + "\":{");
+      if (sides.size() > 1) {
+        out.write('"').write(partName()).write("\":");
+      }
+      out.write('{');
       out.write(writeMembers(key) ? ",\"" : "\"").write(rowsName).write("\":[");
     }
   }
@@ -163,7 +176,11 @@ public final class ProjectionText {
   }
 
   private void closePart() {
-    out.write(isXml ? "</" + partName() + ">" : "]}");
+    if (isXml) {
+      out.write("</").write(partName()).write('>');
+    } else {
+      out.write("]}");
+    }
   }
 
   private void closeGroup() {
@@ -180,17 +197,16 @@ public final class ProjectionText {
     out.write('<').write(name);
     XmlWriter attributes = new XmlWriter(out);
     for (Field field : fields) {
-      if (field.column.kind() == Column.Kind.ATTRIBUTE
-          && values[field.cell] instanceof Slice value) {
+      if (field.column.kind() == Column.Kind.ATTRIBUTE && valueOf(field) instanceof Slice value) {
         attributes.attribute(field.column.name(), value);
       }
     }
     out.write('>');
     for (Field field : fields) {
-      if (values[field.cell] instanceof Slice value) {
+      if (valueOf(field) instanceof Slice value) {
         switch (field.column.kind()) {
           case ATTRIBUTE -> {}
-          case WHOLE, REPEATED -> out.write(value, NO_ESCAPES);
+          case WHOLE, REPEATED -> out.write(value.bytes(), value.start(), value.end());
           case PARTIAL -> writeElement(field.column.name(), field.members);
         }
       }
@@ -207,12 +223,12 @@ public final class ProjectionText {
   private boolean writeMembers(List<Field> fields) {
     boolean any = false;
     for (Field field : fields) {
-      if (values[field.cell] instanceof Slice value && value.end() > value.start()) {
+      if (valueOf(field) instanceof Slice value && value.end() > value.start()) {
         out.write(any ? ",\"" : "\"").write(field.column.name()).write("\":");
         if (field.column.kind() == Column.Kind.PARTIAL && value.bytes()[value.start()] == 'o') {
           writeObject(field.members);
         } else {
-          out.write(value, NO_ESCAPES);
+          out.write(value.bytes(), value.start(), value.end());
         }
         any = true;
       }

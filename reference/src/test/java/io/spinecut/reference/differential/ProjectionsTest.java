@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.query.ProjectedQuery;
 import io.spinecut.query.Query;
+import io.spinecut.query.materialize.GroupSizes;
 import io.spinecut.query.materialize.ProjectionPlan;
 import io.spinecut.query.materialize.ProjectionText;
 import io.spinecut.query.model.Page;
@@ -16,9 +17,9 @@ import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection;
 import io.spinecut.reference.grammar.Grammar;
 import io.spinecut.results.rows.Cells;
-import io.spinecut.results.rows.Rows;
-import io.spinecut.results.store.Blocks;
+import io.spinecut.results.store.KeyRange;
 import io.spinecut.results.store.Run;
+import io.spinecut.results.store.RunShelf;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayOutputStream;
@@ -214,18 +215,26 @@ class ProjectionsTest {
             Declaring.NOTHING,
             (query, page) -> query.run(source.layout(), page, source.oneThread()).answer());
     var shelf = new MemoryShelf();
-    Page all = new Page(0, 0, true).storingOn(shelf);
-    var table =
-        requireNonNull(plan.listing().run(source.layout(), all, source.oneThread()).table());
+    Page all = new Page(0, 0, true).storingOn(new RunShelf(shelf));
+    List<Run> runs =
+        plan.listings().stream()
+            .map(it -> requireNonNull(it.run(source.layout(), all, source.oneThread()).table()))
+            .flatMap(it -> it.runs().stream())
+            .toList();
     var bytes = new ByteArrayOutputStream();
-    Projection projection = Projection.fromBytes(plan.projection().toBytes());
-    var writer = new ProjectionText(projection, bytes);
-    for (var block : Blocks.fetch(new Run(table.blocks()), shelf)) {
-      for (Rows rows = Blocks.unpack(block).rows(); rows.hasNext(); ) {
-        writer.write(rows.next().cells(new Cells()));
-      }
+    var sizes = new GroupSizes();
+    List<KeyRange> ranges = KeyRange.of(runs, chunkBytes, shelf::merge);
+    for (int at = 0; at < ranges.size(); at++) {
+      var writer = new ProjectionText(plan.projection(), bytes);
+      ranges
+          .get(at)
+          .fetchedFrom(shelf)
+          .forEachRow(
+              row -> writer.skip(row.cells(new Cells())),
+              row -> writer.write(row.cells(new Cells())));
+      sizes.append(writer.finish(at == ranges.size() - 1));
     }
-    writer.finish(true);
+    Projection projection = Projection.fromBytes(plan.counted(sizes).toBytes());
     String text = (isXml ? "<all>%s</all>" : "[%s]").formatted(bytes.toString(UTF_8));
     try {
       return new Built(projection, cut(text, isXml, chunkBytes), text);

@@ -1,6 +1,7 @@
 package io.spinecut.results.rows;
 
 import io.spinecut.tree.memory.Heap;
+import java.io.OutputStream;
 import java.util.Arrays;
 
 /** Bytes that grow at the end, and that a reader may use in place. */
@@ -89,6 +90,21 @@ public final class Buffer {
       put(rest | 128);
     }
     put(rest);
+  }
+
+  /** A stream that adds to it. */
+  public OutputStream appender() {
+    return new OutputStream() {
+      @Override
+      public void write(int next) {
+        put(next);
+      }
+
+      @Override
+      public void write(byte[] from, int start, int length) {
+        put(from, start, start + length);
+      }
+    };
   }
 
   public byte[] toArray() {

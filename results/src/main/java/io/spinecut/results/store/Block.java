@@ -68,6 +68,11 @@ public record Block(
     return new Block(name, at, length, checksum, size, rows, low, high, NOTHING);
   }
 
+  Block carryingPartOf(byte[] read, int start) {
+    byte[] own = length == read.length ? read : Arrays.copyOfRange(read, start, start + length);
+    return new Block("", 0, length, checksum, size, rows, low, high, own);
+  }
+
   Block withoutBounds() {
     return new Block(file, offset, length, checksum, size, rows, NOTHING, NOTHING, content);
   }

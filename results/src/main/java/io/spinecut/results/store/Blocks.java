@@ -30,25 +30,18 @@ public final class Blocks {
   /** The run's blocks, each carrying its content. */
   public static List<Block> fetch(Run run, Shelf shelf) {
     List<Block> fetched = new ArrayList<>();
-    new Ahead<>(run.blocks().iterator(), READS_AT_ONCE, block -> fetch(block, shelf))
-        .forEachRemaining(fetched::add);
+    new Ahead<>(Extent.of(run).iterator(), READS_AT_ONCE, extent -> fetch(extent, shelf))
+        .forEachRemaining(fetched::addAll);
     return fetched;
   }
 
-  private static Block fetch(Block block, Shelf shelf) {
-    if (block.isCarried()) {
-      return block;
+  private static List<Block> fetch(Extent extent, Shelf shelf) {
+    if (extent.blocks().getFirst().isCarried()) {
+      return extent.blocks();
     }
-    byte[] content = shelf.read(new Extent(List.of(block)));
-    return new Block(
-        "",
-        0,
-        block.length(),
-        block.checksum(),
-        block.size(),
-        block.rows(),
-        block.low(),
-        block.high(),
-        content);
+    byte[] read = shelf.read(extent);
+    return extent.blocks().stream()
+        .map(block -> block.carryingPartOf(read, block.offset() - extent.offset()))
+        .toList();
   }
 }

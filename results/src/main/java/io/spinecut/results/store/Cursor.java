@@ -26,7 +26,10 @@ final class Cursor {
   Cursor(Run run, Shelf shelf) {
     List<Extent> extents = Extent.of(run);
     batches = extents.getFirst().read(shelf, 0);
-    later = new Ahead<>(extents.listIterator(1), 1, extent -> extent.read(shelf, 0));
+    later =
+        run.isCarried()
+            ? extents.stream().skip(1).map(extent -> extent.read(shelf, 0)).iterator()
+            : new Ahead<>(extents.listIterator(1), 1, extent -> extent.read(shelf, 0));
   }
 
   /** Moves on to the first row whose key is no less, and returns whether there is one. */

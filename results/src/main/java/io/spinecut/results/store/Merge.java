@@ -4,8 +4,10 @@ import io.spinecut.results.rows.Rows;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The work of making one run of the rows that some runs have in a range of keys. It is a pure
@@ -33,8 +35,46 @@ public record Merge(List<Run> runs, byte[] from, byte[] to, boolean last) {
 
   /** The same. If the run has so few bytes, its blocks carry them. */
   Run run(Shelf shelf, int carriedBytes) {
+    return run(shelf, carriedBytes, () -> {});
+  }
+
+  /** The same with its blocks in memory. */
+  public Merge fetchedFrom(Shelf shelf) {
+    List<Block> blocks = Blocks.fetch(Run.joining(runs), shelf);
+    List<Run> fetched = new ArrayList<>();
+    int at = 0;
+    for (Run run : runs) {
+      fetched.add(new Run(blocks.subList(at, at + run.blocks().size())));
+      at += run.blocks().size();
+    }
+    return new Merge(fetched, from, to, last);
+  }
+
+  /**
+   * Once it is fetched, merges on this thread into blocks that carry their rows.
+   *
+   * @param pause is called for each row, and may wait
+   */
+  public Run runInMemory(Runnable pause) {
+    return run(NoShelf.INSTANCE, 0, pause);
+  }
+
+  private Run run(Shelf shelf, int carriedBytes, Runnable pause) {
     RunWriter out = new RunWriter(new Packer(shelf, last), !last);
-    Iterator<Cursor> due = new Ahead<>(runs.iterator(), RUNS_AHEAD, run -> new Cursor(run, shelf));
+    forEachRow(
+        shelf,
+        row -> {
+          pause.run();
+          out.add(row);
+        });
+    return Run.joining(out.finish(carriedBytes));
+  }
+
+  void forEachRow(Shelf shelf, Consumer<Rows> reader) {
+    Iterator<Cursor> due =
+        runs.stream().allMatch(Run::isCarried)
+            ? runs.stream().map(run -> new Cursor(run, shelf)).iterator()
+            : new Ahead<>(runs.iterator(), RUNS_AHEAD, run -> new Cursor(run, shelf));
     Tournament open = new Tournament(runs.size());
     int opened = 0;
     while (opened < runs.size() || !open.isEmpty()) {
@@ -52,10 +92,9 @@ public record Merge(List<Run> runs, byte[] from, byte[] to, boolean last) {
       if (to.length > 0 && row.compareKeyTo(to) >= 0) {
         break;
       }
-      out.add(row);
+      reader.accept(row);
       open.advance();
     }
-    return Run.joining(out.finish(carriedBytes));
   }
 
   public void write(DataOutput out) throws IOException {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Function;
 
 /**
  * Makes one run of many, from the bounds of their blocks alone. Runs that overlap are cut into
@@ -24,16 +25,16 @@ final class MergePlan {
 
   private static final Comparator<byte[]> KEYS = Arrays::compareUnsigned;
 
-  private final Shelf shelf;
+  private final Function<List<Merge>, List<Run>> merger;
   private final long openBytes;
   private final long leastBytes;
 
-  MergePlan(Shelf shelf) {
-    this(shelf, OPEN_BYTES, LEAST_BYTES);
+  MergePlan(Function<List<Merge>, List<Run>> merger) {
+    this(merger, OPEN_BYTES, LEAST_BYTES);
   }
 
-  MergePlan(Shelf shelf, long openBytes, long leastBytes) {
-    this.shelf = shelf;
+  MergePlan(Function<List<Merge>, List<Run>> merger, long openBytes, long leastBytes) {
+    this.merger = merger;
     this.openBytes = openBytes;
     this.leastBytes = leastBytes;
   }
@@ -64,7 +65,7 @@ final class MergePlan {
       }
       reached = KEYS.compare(reached, run.high()) < 0 ? run.high() : reached;
     }
-    List<Run> merged = mergeEach(regions.stream().map(this::fewer).toList(), true);
+    List<Run> merged = mergeEach(regions.stream().map(it -> fewer(it, openBytes)).toList(), true);
     List<Run> all = new ArrayList<>(List.of(merged.getFirst()));
     for (int at = 0; at < kept.size(); at++) {
       all.add(kept.get(at));
@@ -73,10 +74,22 @@ final class MergePlan {
     return Run.joining(all);
   }
 
-  /** The same rows in runs of which a merge can have all open that overlap. */
-  private List<Run> fewer(List<Run> runs) {
+  List<KeyRange> keyRanges(List<Run> all, long bytes) {
+    List<Run> runs = fewer(inOrder(all), Math.min(bytes, openBytes));
+    List<KeyRange> ranges = new ArrayList<>();
+    Cut from = Cut.FIRST;
+    // At any key, about half of each open block is still to come.
+    for (Cut to : cuts(runs, bytes, -mostOpenBytes(runs) / 2)) {
+      ranges.add(new KeyRange(range(runs, from.before, to.key, true), from.key));
+      from = to;
+    }
+    return ranges;
+  }
+
+  /** The same rows in runs of which those that overlap take at most so much to have open. */
+  private List<Run> fewer(List<Run> runs, long mostBytes) {
     List<Run> left = runs;
-    while (left.size() > 2 && mostOpenBytes(left) > openBytes) {
+    while (left.size() > 2 && mostOpenBytes(left) > mostBytes) {
       List<List<Run>> groups = new ArrayList<>();
       long bytes = 0;
       for (Run run : left) {
@@ -92,10 +105,10 @@ final class MergePlan {
     return left;
   }
 
-  /** One run for each list. All of the merges go to the shelf at once. */
+  /** One run for each list. All of the merges go to the merger at once. */
   private List<Run> mergeEach(List<List<Run>> lists, boolean last) {
     List<List<Merge>> merges = lists.stream().map(runs -> ranges(runs, last)).toList();
-    Iterator<Run> results = shelf.merge(merges.stream().flatMap(List::stream).toList()).iterator();
+    Iterator<Run> results = merger.apply(merges.stream().flatMap(List::stream).toList()).iterator();
     List<Run> merged = new ArrayList<>();
     for (List<Merge> ranges : merges) {
       merged.add(Run.joining(ranges.stream().map(_ -> results.next()).toList()));
@@ -105,23 +118,45 @@ final class MergePlan {
 
   private List<Merge> ranges(List<Run> runs, boolean last) {
     long wanted = Math.max(leastBytes, LEAST_BLOCKS_PER_RUN * mostOpenBytes(runs));
-    List<Block> blocks =
-        Run.joining(runs).blocks().stream().sorted(Comparator.comparing(Block::low, KEYS)).toList();
     List<Merge> merges = new ArrayList<>();
     byte[] from = Block.NOTHING;
-    long bytes = 0;
+    for (Cut to : cuts(runs, wanted, 0)) {
+      merges.add(range(runs, from, to.key, last));
+      from = to.key;
+    }
+    return merges;
+  }
+
+  /**
+   * Where a range ends.
+   *
+   * @param key the lower bound of a block, or empty for the end of all
+   * @param before that of another block, whose first row is less than {@code key}
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Cut(byte[] before, byte[] key) {
+    static final Cut FIRST = new Cut(Block.NOTHING, Block.NOTHING);
+  }
+
+  /** The end of each range of so many bytes. The first is taken to have {@code atFirst} already. */
+  private static List<Cut> cuts(List<Run> runs, long wanted, long atFirst) {
+    List<Block> blocks =
+        Run.joining(runs).blocks().stream().sorted(Comparator.comparing(Block::low, KEYS)).toList();
+    List<Cut> cuts = new ArrayList<>();
+    byte[] before = Block.NOTHING;
+    long bytes = atFirst;
     for (Block block : blocks) {
-      if (bytes >= wanted && KEYS.compare(from, block.low()) < 0) {
-        merges.add(range(runs, from, block.low(), last));
-        from = block.low();
+      if (bytes >= wanted && KEYS.compare(before, block.low()) < 0) {
+        cuts.add(new Cut(before, block.low()));
         bytes = 0;
       }
+      before = block.low();
       bytes += block.size();
     }
     if (!runs.isEmpty()) {
-      merges.add(range(runs, from, Block.NOTHING, last));
+      cuts.add(new Cut(before, Block.NOTHING));
     }
-    return merges;
+    return cuts;
   }
 
   private static Merge range(List<Run> runs, byte[] from, byte[] to, boolean last) {

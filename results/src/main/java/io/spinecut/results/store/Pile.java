@@ -39,6 +39,7 @@ public final class Pile {
 
   private final Shelf shelf;
   private final boolean lasting;
+  private final Runnable pause;
   private final ColumnSurvey[] columns;
   private final Cells cells = new Cells();
   private final NavigableSet<byte[]> cuts = new TreeSet<>(Arrays::compareUnsigned);
@@ -54,6 +55,12 @@ public final class Pile {
    *     of other piles lie wholly before or after them
    */
   public Pile(Shelf shelf, int columns, boolean lasting) {
+    this(shelf, columns, lasting, () -> {});
+  }
+
+  /** {@code pause} is called about once a millisecond while it sorts. It may wait or throw. */
+  public Pile(Shelf shelf, int columns, boolean lasting, Runnable pause) {
+    this.pause = pause;
     this.shelf = shelf;
     this.lasting = lasting;
     excerpt = shelf instanceof Sieve sieve ? new Excerpt(sieve) : null;
@@ -100,13 +107,15 @@ public final class Pile {
       runs.setBlockBytes(Math.max(LEAST_BLOCK_BYTES, sorter.bytes() / BLOCKS_PER_MERGED_RUN));
     }
     nextCut = cuts.isEmpty() ? null : cuts.first();
-    sorter.drainTo(row -> {
-      while (nextCut != null && row.compareKeyTo(nextCut) >= 0) {
-        runs.endRun();
-        nextCut = cuts.higher(nextCut);
-      }
-      runs.add(row);
-    });
+    sorter.drainTo(
+        pause,
+        row -> {
+          while (nextCut != null && row.compareKeyTo(nextCut) >= 0) {
+            runs.endRun();
+            nextCut = cuts.higher(nextCut);
+          }
+          runs.add(row);
+        });
     runs.endRun();
   }
 

@@ -17,6 +17,7 @@ final class RowSorter {
   private static final int INDEX_BITS = Long.SIZE - 8 * DIGIT_BYTES;
   private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
   private static final int FEW = 6;
+  private static final int ROWS_PER_PAUSE = 1 << 10;
 
   /** What sorting takes for each row. */
   private static final int BYTES_PER_ROW = Integer.BYTES + Long.BYTES;
@@ -44,14 +45,17 @@ final class RowSorter {
   }
 
   /** Hands over a reader on each row in order, and forgets them. */
-  void drainTo(Consumer<Rows> consumer) {
+  void drainTo(Runnable pause, Consumer<Rows> consumer) {
     long[] order = new long[count];
     Arrays.setAll(order, index -> index);
     if (!isSorted()) {
-      sort(order);
+      sort(order, pause);
     }
-    for (long entry : order) {
-      consumer.accept(row(one, entry));
+    for (int at = 0; at < order.length; at++) {
+      if (at % ROWS_PER_PAUSE == 0) {
+        pause.run();
+      }
+      consumer.accept(row(one, order[at]));
     }
     rows.clear();
     count = 0;
@@ -74,11 +78,16 @@ final class RowSorter {
     return true;
   }
 
-  private void sort(long[] order) {
+  private void sort(long[] order, Runnable pause) {
     Deque<Tie> ties = new ArrayDeque<>();
     ties.push(new Tie(0, count, 0));
-    while (!ties.isEmpty()) {
+    for (int unpaused = 0; !ties.isEmpty(); ) {
       Tie tie = ties.pop();
+      unpaused += tie.to - tie.from;
+      if (unpaused >= ROWS_PER_PAUSE) {
+        pause.run();
+        unpaused = 0;
+      }
       if (tie.to - tie.from <= FEW) {
         sortFew(order, tie);
       } else if (takeDigits(order, tie)) {

@@ -41,8 +41,12 @@ public record Run(List<Block> blocks) {
   }
 
   /** Of its rows, unpacked. */
-  long bytes() {
+  public long bytes() {
     return blocks.stream().mapToLong(Block::size).sum();
+  }
+
+  public long rows() {
+    return blocks.stream().mapToLong(Block::rows).sum();
   }
 
   /** The files that its blocks are in. */

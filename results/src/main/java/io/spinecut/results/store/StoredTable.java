@@ -32,6 +32,7 @@ public final class StoredTable {
   private final List<ColumnSurvey> surveys = new ArrayList<>();
 
   private final List<Block> blocks;
+  private final List<Run> runs = new ArrayList<>();
 
   /** For each block, and then for the end. */
   private final long[] firstRows;
@@ -67,10 +68,15 @@ public final class StoredTable {
             && runs.stream().mapToLong(Run::bytes).sum() <= CARRIED_BYTES;
     List<Block> blocks = new ArrayList<>();
     List<Excerpt> excerpts = new ArrayList<>();
+    List<Run> unmerged = new ArrayList<>();
     for (List<Pile> section : sections) {
       if (shelf instanceof Sieve sieve) {
         excerpts.add(new Excerpt(sieve));
         section.forEach(pile -> excerpts.getLast().add(Objects.requireNonNull(pile.excerpt)));
+      } else if (shelf instanceof RunShelf) {
+        section.forEach(Pile::storeCarried);
+        unmerged.addAll(runsOf(section));
+        blocks.addAll(Run.joining(runsOf(section)).blocks());
       } else {
         Run whole = small ? mergeHere(section, shelf) : mergeOnShelf(section, shelf);
         whole.blocks().forEach(block -> blocks.add(block.withoutBounds()));
@@ -86,6 +92,7 @@ public final class StoredTable {
     }
     StoredTable table = new StoredTable(columns, blocks, excerpts);
     table.surveys.addAll(surveys);
+    table.runs.addAll(unmerged);
     return table;
   }
 
@@ -135,7 +142,8 @@ public final class StoredTable {
 
   private static Run mergeOnShelf(List<Pile> piles, Shelf shelf) {
     piles.forEach(Pile::storeCarried);
-    return new MergePlan(shelf).combine(runsOf(piles), piles.stream().allMatch(Pile::isLasting));
+    return new MergePlan(shelf::merge)
+        .combine(runsOf(piles), piles.stream().allMatch(Pile::isLasting));
   }
 
   public List<Column> columns() {
@@ -150,6 +158,11 @@ public final class StoredTable {
   /** Its blocks, in the order of the rows. */
   public List<Block> blocks() {
     return blocks;
+  }
+
+  /** If the shelf was a {@link RunShelf}, its rows, which its blocks then have in no order. */
+  public List<Run> runs() {
+    return runs;
   }
 
   public long rows() {

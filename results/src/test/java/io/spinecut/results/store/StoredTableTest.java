@@ -146,7 +146,8 @@ class StoredTableTest {
   @Test
   void mergesInSeveralRoundsWhenTooManyRunsOverlap() throws IOException {
     List<Row> rows = rows(200_000, 50_000, 0);
-    Run run = new MergePlan(shelf, 100_000, 50_000).combine(pile(rows, 60, false).runs(), false);
+    Run run =
+        new MergePlan(shelf::merge, 100_000, 50_000).combine(pile(rows, 60, false).runs(), false);
 
     assertThat(rounds.size()).isGreaterThan(2);
     assertThat(rounds.getFirst()).allMatch(merge -> merge.runs().size() <= 6);

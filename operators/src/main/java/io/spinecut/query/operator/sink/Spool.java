@@ -1,5 +1,6 @@
 package io.spinecut.query.operator.sink;
 
+import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.StoredCells;
 import io.spinecut.query.operator.item.CellWriter;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * gives them. The rows go to a shelf, and a partial result only says where they are.
  */
 public final class Spool extends Sink<Pile> {
+  private static final int ROWS_PER_POLL = 256;
+
   private final Output.Part part;
   private final List<Ordering.Direction> directions;
   private final @Nullable Shelf shelf;
@@ -58,7 +61,8 @@ public final class Spool extends Sink<Pile> {
   public Pile start() {
     // The groups of one partition lie among those of all others.
     boolean inPlace = part.order().isEmpty() && scope() != Scope.GROUPS;
-    return new Pile(Objects.requireNonNull(shelf), part.fields().size(), inPlace);
+    return new Pile(
+        Objects.requireNonNull(shelf), part.fields().size(), inPlace, Cancellation::poll);
   }
 
   @Override
@@ -83,7 +87,11 @@ public final class Spool extends Sink<Pile> {
     RowSource grouping = scope() == Scope.GROUPS ? RowSource.under(this) : null;
     Buffer cells = new Buffer(256);
     Cells reader = new Cells();
+    int written = 0;
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      if (++written % ROWS_PER_POLL == 0) {
+        Cancellation.poll();
+      }
       key.clear();
       for (int at = 0; at < keys.length; at++) {
         cells.clear();

@@ -3,16 +3,18 @@ package io.spinecut.query.operator.text;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.wire.Wire;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Profile;
 import io.spinecut.tree.Recording;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.UnquotedStrings;
-import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -75,6 +77,32 @@ public final class Serialization extends TextScan<byte[], Texts> {
     this.declaring = declaring;
   }
 
+  /**
+   * The whole text of the wanted rows, up to {@code mostBytes}.
+   *
+   * @param test is passed by each of those
+   */
+  public static Operator<Texts> of(
+      Operator<long[]> wanted,
+      LabelTest test,
+      Profile profile,
+      int mostBytes,
+      UnquotedStrings unquoted,
+      Declaring declaring) {
+    if (declaring != Declaring.NOTHING) {
+      return new Serialization(wanted, mostBytes, unquoted, declaring);
+    }
+    if (!profile.mayHaveChildRows(test)) {
+      return new LeafSerialization(wanted, Nodes.ownValue(test), unquoted);
+    }
+    Operator<long[]> parents = Nodes.parents(test);
+    return Strings.choose(
+        parents,
+        new Serialization(Logic.and(wanted, parents), mostBytes, unquoted, declaring),
+        new LeafSerialization(
+            Logic.and(wanted, Logic.not(parents)), Nodes.ownValue(test), unquoted));
+  }
+
   private Subtrees subtrees(Frame frame) {
     return new Subtrees(
         frame.tile(),
@@ -114,9 +142,6 @@ public final class Serialization extends TextScan<byte[], Texts> {
     Slice scope = new Slice();
     IntFunction<byte[]> write =
         row -> {
-          if (!Bits.get(wanted, row)) {
-            return NOTHING;
-          }
           scopes.read(row, scope);
           byte[] recording = subtrees.below(ranks[row], inHole, scope);
           return player.play(
@@ -124,34 +149,7 @@ public final class Serialization extends TextScan<byte[], Texts> {
                   ? Recording.withDefaultNamespace(recording)
                   : recording);
         };
-    return Texts.of(frame.scratch(), new Kept(frame.scratch().rows(), write), false);
-  }
-
-  /** A plan reads each text twice, since it first checks the length. */
-  private static final class Kept implements Texts.Reader {
-    private static final int MOST_BYTES = 4 << 20;
-
-    private final byte[][] texts;
-    private final IntFunction<byte[]> write;
-    private int bytes;
-
-    Kept(int rows, IntFunction<byte[]> write) {
-      this.texts = new byte[rows][];
-      this.write = write;
-    }
-
-    @Override
-    public void read(int row, Slice into) {
-      byte[] text = texts[row];
-      if (text == null) {
-        text = write.apply(row);
-        if (bytes < MOST_BYTES) {
-          bytes += text.length;
-          texts[row] = text;
-        }
-      }
-      into.set(text, 0, text.length);
-    }
+    return Texts.of(frame.scratch(), new KeptTexts(frame.scratch().rows(), wanted, write), false);
   }
 
   @Override

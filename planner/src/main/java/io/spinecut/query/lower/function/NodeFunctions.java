@@ -107,8 +107,10 @@ final class NodeFunctions {
     boolean hasXml =
         context.compilation().profile().mayHaveType(Labels.ELEMENTS.toTest(), JsonType.NONE);
     var text =
-        new Serialization(
+        Serialization.of(
             asked.and(nested.not()).operator(),
+            asked.labels().toTest(),
+            context.compilation().profile(),
             Text.MAX_BYTES,
             UnquotedCells.below(context),
             hasXml ? declaring : Declaring.NOTHING);
