@@ -41,6 +41,10 @@ final class Fills {
     });
   }
 
+  boolean isBusy(Lane lane) {
+    return byLane.get(lane) instanceof Pending<Boolean> job && !job.isDone();
+  }
+
   /** Returns whether any job that has ended, of this pass or an earlier one, copied something. */
   boolean await() {
     long start = concurrency.nanoTime();

@@ -1,5 +1,7 @@
 package io.spinecut.cluster.storage;
 
+import java.util.Comparator;
+import java.util.ArrayList;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import java.util.LinkedHashMap;
@@ -20,6 +22,11 @@ public final class Healer {
 
   /** For how many of a call's timeouts one pass keeps the lease. */
   private static final int PATIENCE_TIMEOUTS = 12;
+
+  /** Copying begins once so many placements are ready for it. Each later wave is twice as large. */
+  private static final int FIRST_WAVE = 64;
+
+  private static final int LARGEST_WAVE = 1_024;
 
   private final String node;
   private final Peers peers;
@@ -97,12 +104,15 @@ public final class Healer {
         new PlacementPlanner(peers.view(), assignments.values(), survey, setbacks, receivers);
     Map<String, Placement> placements = new LinkedHashMap<>();
     Repairs repairs = new Repairs(peers, manifests, setbacks, fills);
-    boolean changed = false;
+    List<Repairs.Step> steps = new ArrayList<>();
     for (Assignment before : assignments.values()) {
-      Placement after = repairs.carryOut(before.placement(), planner.plan(before), survey);
-      changed |= !after.equals(before.placement());
-      placements.put(after.getUploadId(), after);
+      placements.put(before.upload(), before.placement());
+      PlacementPlanner.Plan plan = planner.plan(before);
+      if (!plan.unsettled().isEmpty()) {
+        steps.add(Repairs.Step.of(before.placement(), plan, survey));
+      }
     }
+    boolean changed = carryOut(steps, repairs, survey, placements);
     UnplacedFiles.Sight unplaced = unplacedFiles.look(survey);
     new Sweeper(peers, survey, placements, unplaced).run();
     // The groups don't wait for the census, which may have much to ask the catalog.
@@ -111,6 +121,37 @@ public final class Healer {
     planner.plan(unplaced).forEach(repairs::add);
     repairs.start();
     return fills.await() || changed;
+  }
+
+  /**
+   * Takes the most urgent steps first, and has the workers copy for one wave while the catalog
+   * changes the next. After a while it leaves the rest to a pass with a fresh survey.
+   *
+   * @param placements gets each one that changes
+   * @return whether any changed, or was left
+   */
+  private boolean carryOut(
+      List<Repairs.Step> steps, Repairs repairs, Survey survey, Map<String, Placement> placements) {
+    steps.sort(
+        Comparator.comparingLong(Repairs.Step::urgency).thenComparingLong(step -> -step.bytes()));
+    steps.forEach(step -> repairs.noteIncomplete(step.before(), step.plan(), survey));
+    long startNanos = peers.concurrency().nanoTime();
+    boolean changed = false;
+    int done = 0;
+    for (int wave = FIRST_WAVE; done < steps.size(); wave = Math.min(2 * wave, LARGEST_WAVE)) {
+      if (done > 0) {
+        repairs.start();
+        if (peers.concurrency().nanoTime() - startNanos > Fills.PASS_NANOS) {
+          return true;
+        }
+      }
+      int end = Math.min(steps.size(), done + wave);
+      for (Placement after : repairs.carryOut(steps.subList(done, end), survey)) {
+        changed |= !after.equals(placements.put(after.getUploadId(), after));
+      }
+      done = end;
+    }
+    return changed;
   }
 
   private void readAssignments() {

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage;
 
+import static java.util.stream.Collectors.partitioningBy;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
@@ -41,6 +42,34 @@ final class Repairs {
   /** Keeps one catalog entry small. */
   private static final int MAX_CHANGES = 1_000;
 
+  /** Each placement waits for the catalog twice, which writes concurrent entries together. */
+  private static final int PLACEMENTS_AT_ONCE = 32;
+
+  /** Only the manifests of placements up to this many chunks are read side by side. */
+  private static final int FEW_CHUNKS = 1_000;
+
+  /**
+   * A placement and its plan.
+   *
+   * @param urgency the fewest copies that one of its groups has. Nothing helps a group with none,
+   *     so that comes last
+   * @param bytes of its unsettled groups
+   */
+  record Step(Placement before, PlacementPlanner.Plan plan, long urgency, long bytes) {
+    static Step of(Placement before, PlacementPlanner.Plan plan, Survey survey) {
+      long urgency = Long.MAX_VALUE;
+      long bytes = 0;
+      for (int group : plan.unsettled()) {
+        long copies = new GroupState(before, group, survey).copies();
+        urgency = copies == 0 ? urgency : Math.min(urgency, copies);
+        bytes += before.getGroups(group).getBytes();
+      }
+      return new Step(before, plan, urgency, bytes);
+    }
+  }
+
+  private record Prepared(Placement after, List<Repair> needed) {}
+
   private enum Outcome {
     FILLED,
     FAILED,
@@ -54,7 +83,7 @@ final class Repairs {
   private final Set<Target> incomplete = new HashSet<>();
   private final Set<String> senders = new HashSet<>();
   private final Map<Fills.Lane, List<Repair>> queues = new LinkedHashMap<>();
-  private int lanes;
+  private final Set<Fills.Lane> lanes = new HashSet<>();
 
   Repairs(Peers peers, Manifests manifests, Setbacks setbacks, Fills fills) {
     this.fills = fills;
@@ -65,9 +94,44 @@ final class Repairs {
 
   /** Makes a plan's changes, and queues its copying. Returns the placement as it then is. */
   Placement carryOut(Placement before, PlacementPlanner.Plan plan, Survey survey) {
-    Placement after = change(before, plan.changes());
-    consider(after, plan, survey);
+    return queue(prepare(before, plan, survey), plan, survey);
+  }
+
+  /** The same for several, side by side. */
+  List<Placement> carryOut(List<Step> steps, Survey survey) {
+    Map<Boolean, List<Step>> bySmallness =
+        steps.stream().collect(partitioningBy(it -> it.before.getChunkGroupsCount() <= FEW_CHUNKS));
+    List<Placement> after = new ArrayList<>();
+    bySmallness.forEach((areSmall, some) -> {
+      int width = areSmall ? PLACEMENTS_AT_ONCE : 1;
+      List<Prepared> prepared =
+          peers.concurrency().map(some, width, it -> prepare(it.before, it.plan, survey));
+      for (int at = 0; at < some.size(); at++) {
+        after.add(queue(prepared.get(at), some.get(at).plan, survey));
+      }
+    });
     return after;
+  }
+
+  private Prepared prepare(Placement before, PlacementPlanner.Plan plan, Survey survey) {
+    Placement after = change(before, plan.changes());
+    return new Prepared(after, needed(after, plan, survey));
+  }
+
+  private Placement queue(Prepared prepared, PlacementPlanner.Plan plan, Survey survey) {
+    noteIncomplete(prepared.after, plan, survey);
+    prepared.needed.forEach(this::add);
+    return prepared.after;
+  }
+
+  /** The failures to fill these holdings are remembered, and those of all others forgotten. */
+  void noteIncomplete(Placement placement, PlacementPlanner.Plan plan, Survey survey) {
+    for (int group : plan.unsettled()) {
+      GroupState state = new GroupState(placement, group, survey);
+      state.assigned().stream()
+          .filter(disk -> !state.isComplete(disk))
+          .forEach(disk -> incomplete.add(state.target(disk)));
+    }
   }
 
   private Placement change(Placement placement, List<GroupChange> changes) {
@@ -93,19 +157,16 @@ final class Repairs {
   }
 
   /**
-   * Queues the copying that these groups need. It keeps their lists of files and not the manifest,
-   * so a loss that touches every version has one manifest in memory at a time.
+   * The copying that these groups need. It keeps their lists of files and not the manifest, so a
+   * loss that touches every version has few manifests in memory at a time.
    */
-  private void consider(Placement placement, PlacementPlanner.Plan plan, Survey survey) {
+  private List<Repair> needed(Placement placement, PlacementPlanner.Plan plan, Survey survey) {
     List<Repair> needed = new ArrayList<>();
     Map<Integer, List<FileName>> files = new HashMap<>();
     for (int group : plan.unsettled()) {
       GroupState state = new GroupState(placement, group, survey);
       for (long disk : state.assigned()) {
         Survey.Report report = survey.report(disk).orElse(null);
-        if (!state.isComplete(disk)) {
-          incomplete.add(state.target(disk));
-        }
         if (report != null
             && !plan.replaced().contains(state.target(disk))
             && (state.isComplete(disk) ? state.hasLeftovers(disk) : report.acceptsData())) {
@@ -115,15 +176,15 @@ final class Repairs {
       }
     }
     if (needed.isEmpty()) {
-      return;
+      return needed;
     }
     try {
       listFiles(placement, survey, files);
     } catch (SpinecutException e) {
       LOG.warn("Upload {} cannot be repaired yet: {}", placement.getUploadId(), e.getMessage());
-      return;
+      return List.of();
     }
-    needed.forEach(this::add);
+    return needed;
   }
 
   void add(Repair repair) {
@@ -151,14 +212,18 @@ final class Repairs {
     }
   }
 
-  /** Starts what has been queued. */
+  /** Starts what has been queued. That of a lane which is still busy waits for the next call. */
   void start() {
     setbacks.retain(incomplete);
-    lanes += queues.size();
+    lanes.addAll(queues.keySet());
     Map<Fills.Lane, Supplier<Boolean>> jobs = new LinkedHashMap<>();
     long rate = (long) (peers.settings().repairBytesPerSecond() * sendingCoresForEach());
-    queues.forEach((lane, queue) -> jobs.put(lane, () -> run(queue, rate)));
-    queues.clear();
+    queues.forEach((lane, queue) -> {
+      if (!fills.isBusy(lane)) {
+        jobs.put(lane, () -> run(queue, rate));
+      }
+    });
+    queues.keySet().removeAll(jobs.keySet());
     fills.start(jobs);
   }
 
@@ -168,7 +233,7 @@ final class Repairs {
             .filter(it -> it.getRole() == Member.Role.WORKER && senders.contains(it.getAddress()))
             .mapToInt(it -> Math.max(1, it.getCores()))
             .sum();
-    return Math.clamp(cores / Math.max(1, lanes), LEAST_CORES, MOST_CORES);
+    return Math.clamp(cores / Math.max(1, lanes.size()), LEAST_CORES, MOST_CORES);
   }
 
   private boolean run(List<Repair> queue, long rate) {
