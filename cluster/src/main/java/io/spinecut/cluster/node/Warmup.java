@@ -67,6 +67,8 @@ final class Warmup implements AutoCloseable {
   private static final int QUIET_ROUNDS = 3;
   private static final int FIRST_SAMPLES = 2;
 
+  private static final int TRIES = 3;
+
   /** A coordinator's ends with a trickle of queries: see {@link #trickle}. */
   private static final int TRICKLED_A_ROUND = 100;
 
@@ -157,6 +159,7 @@ final class Warmup implements AutoCloseable {
         rounds -> {
           loaded.complete(true);
           afterRound.run();
+          history.subList(rounds - 1, history.size()).clear();
           history.add(Clocks.now());
           return rounds < course.rounds
               && !isOver()
@@ -167,7 +170,7 @@ final class Warmup implements AutoCloseable {
     Runnable warm =
         () -> {
           try {
-            int rounds = exercise(identity, goOn);
+            int rounds = exercisePersistently(identity, goOn);
             LOG.atInfo()
                 .addKeyValue("rounds", rounds)
                 .addKeyValue("millis", (System.nanoTime() - start) / 1_000_000)
@@ -240,6 +243,20 @@ final class Warmup implements AutoCloseable {
       }
     } catch (SpinecutException e) {
       LOG.info("the catalog was not warmed up: {}", e.getMessage());
+    }
+  }
+
+  /** Its one worker is this process, which the scheduler gives up on if it stands still. */
+  int exercisePersistently(NodeIdentity identity, IntPredicate goOn) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return exercise(identity, goOn);
+      } catch (SpinecutException e) {
+        if (!e.retryable() || tries == TRIES || closed) {
+          throw e;
+        }
+        LOG.info("the warm-up starts again: {}", e.getMessage());
+      }
     }
   }
 

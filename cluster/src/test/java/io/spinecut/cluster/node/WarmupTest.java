@@ -1,5 +1,7 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.tree.error.SpinecutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.security.TestIdentity;
@@ -17,5 +19,19 @@ class WarmupTest {
           .isEqualTo(2);
       assertThat(dir).isEmptyDirectory();
     }
+  }
+
+  @Test
+  void itStartsAgainAfterItsProcessStoodStill(@TempDir Path dir) {
+    var hasFailed = new AtomicBoolean();
+    Runnable failingOnce =
+        () -> {
+          if (!hasFailed.getAndSet(true)) {
+            throw SpinecutException.unavailable("CHUNK_UNAVAILABLE", "here: silent for 5000 ms");
+          }
+        };
+    var warmup = new Warmup(Warmup.Course.WORKER, dir, failingOnce);
+    assertThat(warmup.exercisePersistently(TestIdentity.NODE, _ -> false)).isEqualTo(1);
+    assertThat(hasFailed).isTrue();
   }
 }
