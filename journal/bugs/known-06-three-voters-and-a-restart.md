@@ -1,4 +1,4 @@
-# known/6: two lost machines can leave the catalog stopped (6b fixed, 6a open)
+# known/6: two lost machines can leave the catalog stopped (6b fixed, 6a by design)
 
 **Found by** a model reading the journal and the manual against the brief.
 
@@ -30,4 +30,4 @@ Requests get retryable errors until a fourth returns or an operator overrides.
 If they go on in the second case, they go on in the first, however long they wait, and answer from before an acknowledged version. Witnesses don't help, since those that saw it are on A, B and C.
 It would take something on C that an image can't roll back, such as a hardware counter, or an upper bound on a restart. The design chooses safety, and names this case.
 
-**Test.** `VoterHealthTest.threeVotersGoOnAfterOneRestarts`, expected to fail.
+**Test.** `VoterHealthTest.threeVotersOfWhichOneRestartedWaitForAFourth` asserts the refusal, and that a fourth voter ends it.
