@@ -146,7 +146,8 @@ final class Intake extends Handler.Wrapper {
   }
 
   private void serve(Visit visit, Request request, Response response, Callback callback) {
-    try (visit) {
+    try (visit;
+        var _ = BoundedConnector.protect(request)) {
       if (request.getHeaders().contains(METHOD_OVERRIDE)) {
         String reason = METHOD_OVERRIDE + " is refused; send the request with the method itself";
         refuse(
