@@ -122,6 +122,13 @@ public final class NodeConfig {
             machine(),
             flag("api.tls", true),
             flag("api", true));
+    // RocksDB gets its path in JNI's modified UTF-8, which spells these unlike the file system.
+    if (role() == Role.CATALOG
+        && dir().toString().codePoints().anyMatch(Character::isSupplementaryCodePoint)) {
+      throw bad(
+          "a catalog node's 'dir' can't have an emoji or another character past U+FFFF: rename "
+              + dir());
+    }
     if (catalog().stream().map(Voter::id).distinct().count() != catalog().size()) {
       throw bad("'catalog' lists a node twice");
     }

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +38,14 @@ class NodeConfigTest {
     assertThat(config(Map.of("api.host", "0.0.0.0")).apiTls()).isTrue();
     assertThatThrownBy(() -> config(Map.of("api.host", "0.0.0.0", "api.tls", "off")))
         .hasMessageContaining("without TLS");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "sun.jnu.encoding", matches = "UTF-8")
+  void aFolderThatRocksDbCannotOpenIsRefusedWithTheReason() {
+    assertThatThrownBy(() -> config(Map.of("role", "catalog", "id", "c1", "dir", "a📁/c1")))
+        .hasMessageContaining("emoji");
+    assertThat(config(Map.of("role", "worker", "dir", "a📁")).dir()).endsWithRaw(Path.of("a📁"));
   }
 
   @Test
