@@ -154,9 +154,15 @@ public interface Catalog extends AutoCloseable {
    *
    * @param base that version's upload ID
    * @param segments the uploads whose chunks it goes on naming. They stay for as long as it does
+   * @param joined the appends that its source is made of. Each must be open and have no condition
+   *     ({@code UPLOAD_CLOSED}), and then has this version too
    */
-  record Sharing(String base, List<String> segments) {
+  record Sharing(String base, List<String> segments, List<Command.Joined> joined) {
     public static final Sharing NONE = new Sharing("", List.of());
+
+    public Sharing(String base, List<String> segments) {
+      this(base, segments, List.of());
+    }
   }
 
   /**

@@ -184,7 +184,8 @@ final class CatalogClient implements Catalog {
             .setPlacement(placement.toBuilder().setUploadId(uploadId))
             .setInfo(info)
             .setBase(sharing.base())
-            .addAllShared(sharing.segments());
+            .addAllShared(sharing.segments())
+            .addAllJoined(sharing.joined());
     return send(once().setCommit(commit)).getVersions(0);
   }
 

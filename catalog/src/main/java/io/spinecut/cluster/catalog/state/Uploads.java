@@ -1,5 +1,7 @@
 package io.spinecut.cluster.catalog.state;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Result;
@@ -268,8 +270,33 @@ final class Uploads {
     if (timeline.isGuarded()) {
       placements.checkNoneDrains(commit.getPlacement());
     }
+    checkJoined(upload, commit.getJoinedList());
     Upload closed = close(upload, Upload.State.COMMITTED);
-    return documents.add(closed, commit);
+    Version version = documents.add(closed, commit);
+    for (Command.Joined joined : commit.getJoinedList()) {
+      Upload append = existing(joined.getUploadId());
+      var own = version.toBuilder().setUser(append.getUser()).setInfo(joined.getInfo());
+      // The version has the files of the upload that commits it, so this one needs none.
+      close(append.toBuilder().setVersion(own).build(), Upload.State.DELETED);
+    }
+    return version;
+  }
+
+  private void checkJoined(Upload committed, List<Command.Joined> appends) {
+    if (!appends.isEmpty() && !timeline.isFormat7()) {
+      throw Refusals.olderVoters();
+    }
+    Set<String> ids = new HashSet<>(Set.of(committed.getId()));
+    for (Command.Joined joined : appends) {
+      boolean mayJoin =
+          get(joined.getUploadId())
+              .filter(it -> isOpen(it) && !it.hasIfMatch())
+              .filter(it -> it.getDocument().equals(committed.getDocument()))
+              .isPresent();
+      if (!mayJoin || !ids.add(joined.getUploadId())) {
+        throw Refusals.conflict("UPLOAD_CLOSED", "An append that it joins can't commit with it.");
+      }
+    }
   }
 
   Upload abort(Command.Progress request) {

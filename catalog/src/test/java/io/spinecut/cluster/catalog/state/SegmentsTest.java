@@ -1,5 +1,9 @@
 package io.spinecut.cluster.catalog.state;
 
+import java.time.Duration;
+import static io.spinecut.cluster.catalog.Samples.group;
+import java.util.OptionalLong;
+import io.spinecut.cluster.catalog.proto.Command;
 import static io.spinecut.cluster.catalog.Samples.LEASE;
 import static io.spinecut.cluster.catalog.Samples.assertRefused;
 import static io.spinecut.cluster.catalog.Samples.begin;
@@ -54,6 +58,54 @@ class SegmentsTest {
     assertRefused("BAD_PLACEMENT", () -> append(second, List.of(second, second)));
     catalog.removeDocument("doc");
     assertRefused("BASE_CHANGED", () -> append(second, List.of(second)));
+  }
+
+  @Test
+  void joinedAppendsCommitAllAtOnceOrNotAtAll() {
+    ingest(catalog, "doc");
+    String a = open("doc", "a", OptionalLong.empty()).getId();
+    String b = open("doc", "b", OptionalLong.empty()).getId();
+    String conditional = open("doc", "c", OptionalLong.of(1)).getId();
+    String foreign = open("other", "d", OptionalLong.empty()).getId();
+    for (String misfit : List.of(a, conditional, foreign, "unknown")) {
+      assertRefused("UPLOAD_CLOSED", () -> commitJoining(a, misfit));
+      assertThat(catalog.upload(a).orElseThrow().getState()).isEqualTo(Upload.State.OPEN);
+    }
+
+    Version version = commitJoining(a, b);
+    assertThat(version.getNumber()).isEqualTo(2);
+    for (String key : List.of("a", "b")) {
+      Upload repeated = open("doc", key, OptionalLong.empty());
+      assertThat(repeated.getVersion().getUploadId()).isEqualTo(version.getUploadId());
+      assertThat(repeated.getVersion().getNumber()).isEqualTo(2);
+      assertThat(repeated.getVersion().getInfo().toStringUtf8()).isEqualTo(repeated.getId());
+    }
+    assertRefused("UPLOAD_CLOSED", () -> commitJoining(b));
+    catalog.removeVersion("doc", 2);
+    assertRefused("UPLOAD_CLOSED", () -> open("doc", "a", OptionalLong.empty()));
+  }
+
+  private Upload open(String document, String key, OptionalLong ifMatch) {
+    return catalog.beginUpload("ada", document, key, ifMatch, ByteString.EMPTY, Duration.ofHours(1));
+  }
+
+  private Version commitJoining(String... ids) {
+    String base = catalog.resolve("doc", 0, Duration.ZERO).getUploadId();
+    List<Command.Joined> joined =
+        Stream.of(ids)
+            .map(id ->
+                Command.Joined.newBuilder()
+                    .setUploadId(id)
+                    .setInfo(ByteString.copyFromUtf8(id))
+                    .build())
+            .toList();
+    Upload batch = open("doc", "", OptionalLong.empty());
+    return catalog.commit(
+        batch.getId(),
+        batch.getAttempt(),
+        Placement.newBuilder().addGroups(group(1L, 2L, 3L)).build(),
+        ByteString.EMPTY,
+        new Catalog.Sharing(base, List.of(base), joined));
   }
 
   @Test
