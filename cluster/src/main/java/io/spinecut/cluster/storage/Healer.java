@@ -1,9 +1,9 @@
 package io.spinecut.cluster.storage;
 
-import java.util.Comparator;
-import java.util.ArrayList;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

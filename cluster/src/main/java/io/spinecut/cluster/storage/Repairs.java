@@ -1,6 +1,7 @@
 package io.spinecut.cluster.storage;
 
 import static java.util.stream.Collectors.partitioningBy;
+
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;

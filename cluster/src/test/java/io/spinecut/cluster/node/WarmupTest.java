@@ -1,11 +1,11 @@
 package io.spinecut.cluster.node;
 
-import io.spinecut.tree.error.SpinecutException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.security.TestIdentity;
+import io.spinecut.tree.error.SpinecutException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,16 +1,16 @@
 package io.spinecut.cluster.catalog.state;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 
 /** Uploads while they are open: keys, attempts, leases, progress, and the checks at commit. */
 final class Uploads {

@@ -1,12 +1,9 @@
 package io.spinecut.cluster.catalog.state;
 
-import java.time.Duration;
-import static io.spinecut.cluster.catalog.Samples.group;
-import java.util.OptionalLong;
-import io.spinecut.cluster.catalog.proto.Command;
 import static io.spinecut.cluster.catalog.Samples.LEASE;
 import static io.spinecut.cluster.catalog.Samples.assertRefused;
 import static io.spinecut.cluster.catalog.Samples.begin;
+import static io.spinecut.cluster.catalog.Samples.group;
 import static io.spinecut.cluster.catalog.Samples.ingest;
 import static io.spinecut.cluster.catalog.Samples.placement;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
@@ -17,15 +14,18 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.Samples;
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -86,7 +86,8 @@ class SegmentsTest {
   }
 
   private Upload open(String document, String key, OptionalLong ifMatch) {
-    return catalog.beginUpload("ada", document, key, ifMatch, ByteString.EMPTY, Duration.ofHours(1));
+    return catalog.beginUpload(
+        "ada", document, key, ifMatch, ByteString.EMPTY, Duration.ofHours(1));
   }
 
   private Version commitJoining(String... ids) {

@@ -50,7 +50,8 @@ final class ManyVersionsTest {
                   });
       var peers =
           new Peers(usual.catalog(), usual.view(), watched, usual.concurrency(), usual.settings());
-      var healer = new Healer("c0", peers, new Manifests(usual.view(), watched, usual.concurrency()));
+      var healer =
+          new Healer("c0", peers, new Manifests(usual.view(), watched, usual.concurrency()));
       stage.coordinator.run(healer::pass);
       cluster.sleep(SimulatedCluster.SETTINGS.repairDelay());
       stage.coordinator.run(healer::pass);
