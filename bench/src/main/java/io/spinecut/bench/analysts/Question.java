@@ -13,6 +13,11 @@ public record Question(String name, String query, int limit, Supplier<List<Strin
     return name.startsWith("join-");
   }
 
+  /** Whether it joins, groups, or takes distinct values. */
+  public boolean isKeyed() {
+    return isJoin() || query.contains("group by") || query.contains("distinct-values");
+  }
+
   /** An answer of "" stands for the empty sequence. */
   static Question scalar(String name, String query, Supplier<Object> answer) {
     return table(

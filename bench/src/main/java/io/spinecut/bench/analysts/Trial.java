@@ -46,11 +46,19 @@ public final class Trial {
    * @throws IOException if the answer is wrong
    */
   public void ask(SpinecutClient client) throws IOException {
+    ask(client, true);
+  }
+
+  /** The same, and only from the source unless {@code projects}. */
+  public void ask(SpinecutClient client, boolean projects) throws IOException {
     if (refusal != null) {
       return;
     }
     QueryRequest request =
-        QueryRequest.of(document, question.query()).withLimit(question.limit()).withReuse(false);
+        QueryRequest.of(document, question.query())
+            .withLimit(question.limit())
+            .withReuse(false)
+            .withProjections(projects);
     long start = System.nanoTime();
     QueryResult result;
     try {
@@ -90,6 +98,18 @@ public final class Trial {
 
   private static String text(@Nullable Object cell) {
     return cell instanceof Answer.Scalar scalar ? scalar.text() : Objects.toString(cell, "");
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public boolean isKeyed() {
+    return question.isKeyed();
+  }
+
+  public long supersteps() {
+    return timings.getLast().supersteps();
   }
 
   public String query() {

@@ -111,6 +111,11 @@ public final class AnalystsCommand extends BaseCommand {
       }
       terminal.println("\n" + phase);
       report(trials);
+      if (phase == Phase.SETTLED
+          && !trials.isEmpty()
+          && Settling.isPossible(client, trials.getFirst().document())) {
+        KeyedReport.print(client, trials, runs, terminal);
+      }
     }
   }
 

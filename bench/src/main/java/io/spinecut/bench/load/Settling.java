@@ -9,11 +9,16 @@ import io.spinecut.client.SpinecutClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Lets the cluster choose and build projections for a workload, and reports them. */
 final class Settling {
   /** A query whose projection fails, or lacks a column, leads to its next alternative. */
   private static final int MOST_ROUNDS = 4;
+
+  /** A slow scan leads to one only the second time. */
+  private static final int LEAST_ROUNDS = 2;
 
   /** Asks each form once. */
   interface Round {
@@ -41,18 +46,23 @@ final class Settling {
       return;
     }
     terminal.err().println("Settling...");
-    int known = await(client, documents);
-    for (int rounds = 0, before = -1; rounds < MOST_ROUNDS && known != before; rounds++) {
-      before = known;
+    Set<String> known = await(client, documents);
+    for (int rounds = 1; rounds <= MOST_ROUNDS; rounds++) {
+      Set<String> before = known;
       round.ask();
       known = await(client, documents);
+      if (rounds >= LEAST_ROUNDS && known.equals(before)) {
+        break;
+      }
     }
     report(client, documents, terminal);
   }
 
-  /** Returns how many projections there are once none is pending. */
-  private static int await(SpinecutClient client, List<String> documents) {
-    return documents.stream().mapToInt(it -> client.awaitProjections(it).size()).sum();
+  /** Returns the projections' names once none is pending. */
+  private static Set<String> await(SpinecutClient client, List<String> documents) {
+    return documents.stream()
+        .flatMap(name -> client.awaitProjections(name).stream().map(it -> name + "/" + it.id()))
+        .collect(Collectors.toSet());
   }
 
   private static void report(SpinecutClient client, List<String> documents, Terminal terminal)

@@ -16,10 +16,10 @@ class WantedProjectionsTest {
             .boxed()
             .flatMap(set -> Sets.documents(set, 1, 1 << 20).stream())
             .flatMap(document -> document.questions(0).stream())
-            .filter(it -> it.isJoin() || it.query().matches("(?s).*(group by|distinct-values).*"))
+            .filter(Question::isKeyed)
             .filter(it -> Query.parse(it.query()).wantedProjections().isEmpty())
             .map(Question::name)
             .toList();
-    assertThat(unserved).hasSizeLessThanOrEqualTo(11);
+    assertThat(unserved).hasSizeLessThanOrEqualTo(8);
   }
 }

@@ -17,12 +17,17 @@ import java.util.concurrent.ArrayBlockingQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Adds a projection after a query that had to move many rows between workers. */
+/**
+ * Adds a projection after a query that had to move many rows between workers, or scanned slowly.
+ */
 public final class ProjectionAdvisor {
   private static final Logger LOG = LoggerFactory.getLogger(ProjectionAdvisor.class);
 
-  /** A projection's own scan takes about this much, so a cheaper query has nothing to gain. */
-  private static final double LEAST_NANOS_A_BYTE = 0.03;
+  /** A projection's own scan takes up to this much, so a cheaper query has little to gain. */
+  private static final double LEAST_NANOS_A_BYTE = 0.05;
+
+  /** A query that moves no rows gains only if its scan is slow, as one of a deep tree is. */
+  private static final double SLOW_NANOS_A_BYTE = 0.1;
 
   /** Without an exchange, many keys show as large outputs, and a join as several passes. */
   private static final long MANY_SUMMARY_BYTES = 1 << 20;
@@ -32,6 +37,8 @@ public final class ProjectionAdvisor {
   private static final Duration CONSIDERED = Duration.ofMinutes(1);
 
   private record Case(String upload, String text, List<ProjectionEntry> known) {}
+
+  private record Form(String upload, int hash) {}
 
   private final Catalog catalog;
   private final CatalogView view;
@@ -46,6 +53,9 @@ public final class ProjectionAdvisor {
           .maximumSize(10_000)
           .expireAfterWrite(CONSIDERED)
           .build();
+
+  private final Cache<Form, Boolean> wereSlow =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(10_000).build();
 
   public ProjectionAdvisor(Catalog catalog, CatalogView view, ProjectionSettings settings) {
     budget = new ProjectionBudget(catalog, view, settings);
@@ -68,8 +78,17 @@ public final class ProjectionAdvisor {
     }
     long bytes = VersionInfo.of(run.version()).sourceBytes();
     return bytes >= settings.leastBytes()
-        && (leastNanos == 0
-            || (movedRows(run) && (double) run.taskNanos() >= LEAST_NANOS_A_BYTE * (double) bytes));
+        && (leastNanos == 0 || isDear(run, (double) run.taskNanos() / (double) bytes));
+  }
+
+  /** A scan has to be slow twice in a row, since the first may have met cold code or disks. */
+  private boolean isDear(UnservedQuery run, double nanosAByte) {
+    if (movedRows(run)) {
+      return nanosAByte >= LEAST_NANOS_A_BYTE;
+    }
+    boolean isSlow = nanosAByte >= SLOW_NANOS_A_BYTE;
+    var form = new Form(run.version().getUploadId(), run.query().formHash());
+    return Boolean.TRUE.equals(wereSlow.asMap().put(form, isSlow)) && isSlow;
   }
 
   private static boolean movedRows(UnservedQuery run) {

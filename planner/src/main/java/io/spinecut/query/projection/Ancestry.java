@@ -51,11 +51,9 @@ public final class Ancestry {
       return null;
     }
     List<Expr> paths = predicates(steps.get(at)).stream().map(Paths::normalized).toList();
-    if (!paths.stream().allMatch(it -> canCarry(Paths.steps(it)))) {
-      return null;
-    }
-    var ancestry = new Ancestry(steps, at, paths);
-    return ancestry.hasDistinctNames() ? ancestry : null;
+    return paths.stream().allMatch(it -> canCarry(Paths.steps(it)))
+        ? new Ancestry(steps, at, paths)
+        : null;
   }
 
   /** The only step before the last that has predicates, or else -1. */
@@ -187,12 +185,12 @@ public final class Ancestry {
 
   /** It doesn't depend on the other paths, so a projection that has more serves the same query. */
   private static String nameOf(Expr path) {
-    return PREFIX + Definition.digestOf(Spelling.of(path));
+    return reservedName(Spelling.of(path));
   }
 
-  /** Whether no two paths' columns have one name. */
-  private boolean hasDistinctNames() {
-    return paths.stream().map(Ancestry::nameOf).distinct().count() == paths.size();
+  /** For a column that the source lacks, and that has the value of some expression. */
+  static String reservedName(String expression) {
+    return PREFIX + Definition.digestOf(expression);
   }
 
   boolean includes(Ancestry other) {

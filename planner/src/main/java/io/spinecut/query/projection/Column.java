@@ -30,7 +30,11 @@ public record Column(String name, Kind kind, List<Column> members) {
     /** The same for a name that some row has more than once. */
     REPEATED,
     /** One object or element that is too wide, with only some of its own members. */
-    PARTIAL
+    PARTIAL,
+    /** A {@link Total}. */
+    TOTAL,
+    /** One that no node is in for two rows, so that several rows' totals add up. */
+    DISJOINT_TOTAL
   }
 
   public Column(String name, Kind kind) {

@@ -2,35 +2,45 @@ package io.spinecut.query.projection;
 
 import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
-import io.spinecut.tree.NodeKind;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Paths of names from a row to its columns. A definition has them as the predicates of its rows:
- * {@code //post[@score][owner/name]}, or {@code //post[.]} for none.
+ * Paths of names from a row to its columns, and its totals. A definition has them as the predicates
+ * of its rows: {@code //post[@score][owner/name][count(.//reply)]}, or {@code //post[.]} for none.
  */
 public final class ColumnPaths {
   private final SortedSet<String> paths;
 
-  ColumnPaths(Collection<String> paths) {
+  private final List<Total> totals;
+
+  ColumnPaths(Collection<String> paths, Collection<Total> totals) {
     this.paths = new TreeSet<>(paths);
+    this.totals = totals.stream().distinct().sorted(Comparator.comparing(Total::toString)).toList();
   }
 
-  /** Null unless each predicate is such a path, or the row itself. */
+  /** Null unless each predicate is such a path, a total, or the row itself. */
   static @Nullable ColumnPaths of(List<Expr> predicates) {
-    List<Expr> paths =
-        predicates.stream()
-            .filter(it -> !(it instanceof Expr.ContextItem))
-            .map(Paths::normalized)
-            .toList();
-    return paths.stream().flatMap(it -> Paths.steps(it).stream()).allMatch(ColumnPaths::isName)
-        ? new ColumnPaths(paths.stream().map(Spelling::of).toList())
-        : null;
+    List<String> paths = new ArrayList<>();
+    List<Total> totals = new ArrayList<>();
+    for (Expr predicate : predicates) {
+      Expr path = Paths.normalized(predicate);
+      if (Total.usedBy(predicate) instanceof Total.Use(Total total, Expr.ContextItem _)) {
+        totals.add(total);
+      } else if (Paths.steps(path).stream().allMatch(ColumnPaths::isName)) {
+        paths.add(Spelling.of(path));
+      } else if (!(path instanceof Expr.ContextItem)) {
+        return null;
+      }
+    }
+    return new ColumnPaths(paths, totals);
   }
 
   private static boolean isName(Expr expr) {
@@ -39,25 +49,25 @@ public final class ColumnPaths {
 
   /** An array is copied whole, so its items are no columns. */
   static boolean leadsToColumn(Expr.Step step) {
-    boolean isAttribute = step.axis() == Axis.ATTRIBUTE;
-    return (isAttribute || step.axis() == Axis.CHILD)
-        && step.test().kind() == (isAttribute ? NodeKind.ATTRIBUTE : NodeKind.ELEMENT)
+    return (step.axis() == Axis.ATTRIBUTE || step.axis() == Axis.CHILD)
+        && Spelling.isPlain(step)
         && step.test().name() instanceof String name
-        && Column.isPlainName(name)
         && !name.equals("_")
         && !Ancestry.isReserved(name);
   }
 
   public ColumnPaths plus(ColumnPaths others) {
-    return new ColumnPaths(Paths.both(List.copyOf(paths), List.copyOf(others.paths)));
+    return new ColumnPaths(
+        Paths.both(List.copyOf(paths), List.copyOf(others.paths)),
+        Paths.both(totals, others.totals));
   }
 
-  public boolean isEmpty() {
-    return paths.isEmpty();
+  public List<Total> totals() {
+    return totals;
   }
 
   int size() {
-    return paths.size();
+    return paths.size() + totals.size();
   }
 
   /** Each path's first step, once: a name, or {@code @} and a name. Attributes come first. */
@@ -75,12 +85,13 @@ public final class ColumnPaths {
         paths.stream()
             .filter(it -> it.startsWith(step + "/"))
             .map(it -> it.substring(step.length() + 1))
-            .toList());
+            .toList(),
+        List.of());
   }
 
   /** Those of some columns that these lead to or through. */
   List<Column> among(List<Column> columns) {
-    List<String> steps = firstSteps();
+    List<String> steps = Paths.both(firstSteps(), totals.stream().map(Total::columnName).toList());
     return columns.stream()
         .filter(it -> steps.contains(it.step()))
         .map(it -> new Column(it.name(), it.kind(), below(it.step()).among(it.members())))
@@ -90,6 +101,9 @@ public final class ColumnPaths {
   /** As predicates. */
   @Override
   public String toString() {
-    return paths.isEmpty() ? "[.]" : paths.stream().collect(Collectors.joining("][", "[", "]"));
+    return size() == 0
+        ? "[.]"
+        : Stream.concat(paths.stream(), totals.stream().map(Total::toString))
+            .collect(Collectors.joining("][", "[", "]"));
   }
 }

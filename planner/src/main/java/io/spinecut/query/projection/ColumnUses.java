@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnUses {
   private final Set<String> visited = new HashSet<>();
   private final Set<String> whole = new HashSet<>();
+  private final Set<Total> totals = new HashSet<>();
 
   /** The nodes that a path of names leads to from a row. The row's own path is empty. */
   final class Place {
@@ -39,6 +40,10 @@ final class ColumnUses {
     }
   }
 
+  void need(Total total) {
+    totals.add(total);
+  }
+
   Place row() {
     return new Place("");
   }
@@ -50,7 +55,8 @@ final class ColumnUses {
     return new ColumnPaths(
         Stream.concat(ends, whole.stream())
             .filter(it -> whole.stream().noneMatch(other -> isBelow(it, other)))
-            .toList());
+            .toList(),
+        totals);
   }
 
   private static boolean isBelow(String path, String other) {

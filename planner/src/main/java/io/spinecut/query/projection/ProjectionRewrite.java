@@ -144,6 +144,9 @@ public final class ProjectionRewrite {
     if (keyCounts.contains(expr)) {
       return Shape.VALUES;
     }
+    if (Total.usedBy(expr) instanceof Total.Use use && isStored(expr, use, scope)) {
+      return Shape.VALUES;
+    }
     if (expr instanceof Expr.Comparison test) {
       return semiJoin(test, scope);
     }
@@ -174,6 +177,26 @@ public final class ProjectionRewrite {
             .findFirst()
             .map(it -> rows(expr, scan, it, scope))
             .orElse(null);
+  }
+
+  /** If it is, the call is replaced by the sum of that column. */
+  private boolean isStored(Expr call, Total.Use use, Scope scope) {
+    Shape rows =
+        use.start() instanceof Expr.Variable(_, String name)
+            ? scope.variables().get(name)
+            : scope.item();
+    Total total = use.total();
+    if (rows == null
+        || !(rows.part() instanceof Part part)
+        || (part.side().named() instanceof ColumnPaths named && !named.totals().contains(total))
+        || !(rows.columns().contains(total.column(true))
+            || (!rows.ofSeveralRows() && rows.columns().contains(total.column(false))))) {
+      return false;
+    }
+    usesOf(part).need(total);
+    Expr column = Paths.from(use.start(), List.of(total.column(true).step(call.position())));
+    replacements.put(call, () -> Paths.call("sum", column));
+    return true;
   }
 
   private @Nullable Part partOf(Keys keys) {
@@ -279,19 +302,44 @@ public final class ProjectionRewrite {
     }
     check(scan.filters(), part, outer);
     Expr second = aggregate.keys().key();
-    var _ = coverage.values(second, outer.at(rowsOf(part)));
+    boolean followsFromKey = part.side().determines(second);
+    Shape owner =
+        followsFromKey ? Shape.rowsOf(part, part.columns(), new ColumnUses()) : rowsOf(part);
+    var _ = coverage.values(second, outer.at(owner));
     Coverage.require(!coverage.mayBeTime(second));
     Expr total = Paths.call("sum", new Expr.Variable(flwor.position(), ROWS));
     keyCounts.addAll(counts.keySet());
     counts.keySet().forEach(it -> replacements.put(it, () -> total));
     usesKey = true;
-    replacements.put(flwor, () -> overSecondKeys(flwor, aggregate, part));
+    replacements.put(
+        flwor,
+        () ->
+            followsFromKey
+                ? overOwnKeys(flwor, aggregate, part)
+                : overSecondKeys(flwor, aggregate, part));
     Scope scope = outer.with(aggregate.variable(), Shape.VALUES).inLoop();
     for (Map.Entry<String, Expr> it : aggregate.values().entrySet()) {
       Shape rows = rowsOf(part);
       scope = scope.with(it.getKey(), coverage.of(it.getValue(), outer.at(rows)).several());
     }
     return coverage.flwor(aggregate.rest(), flwor.result(), scope, false);
+  }
+
+  /** Where the second key is computed from the first, a group has only one. */
+  private Expr overOwnKeys(Expr.Flwor flwor, Aggregate aggregate, Part part) {
+    int at = flwor.position();
+    Expr group = new Expr.Variable(at, GROUP);
+    Expr rows = Paths.joined(routes.toRows(part, aggregate.keys().scan().filters()));
+    Expr groups = Paths.joined(Paths.filtered(toParts(part), List.of(Paths.call("exists", rows))));
+    Expr keyed = new Expr.Filter(at, group, Paths.call("exists", routes.key(part)));
+    List<Clause> clauses =
+        List.of(
+            new Clause.For(at, GROUP, null, groups),
+            new Clause.Let(at, ROWS, Paths.call("count", keyed)),
+            new Clause.Let(
+                at, aggregate.variable(), Paths.from(group, List.of(aggregate.keys().key()))),
+            new Clause.GroupBy(at, List.of(aggregate.variable())));
+    return new Expr.Flwor(at, Paths.both(clauses, aggregate.rest()), flwor.result());
   }
 
   /** It fails if a row lacks a second key, whose group would be lost, or has several. */

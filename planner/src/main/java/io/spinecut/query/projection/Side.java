@@ -58,6 +58,9 @@ public final class Side {
       throw badRows();
     }
     named = last.predicates().isEmpty() || Paths.readsOwnValue(this.key) ? null : columns;
+    if (!hasDistinctNames()) {
+      throw Definition.refusal("two of its columns would have one name, so leave one out");
+    }
     if (Exprs.contains(this.key, it -> it instanceof Expr.Variable)) {
       throw Definition.refusal("the key has no variables");
     }
@@ -70,6 +73,12 @@ public final class Side {
     bareRows = like.bareRows;
     key = like.key;
     keyKind = like.keyKind;
+  }
+
+  /** The names of totals and of what is taken along are digests. */
+  private boolean hasDistinctNames() {
+    List<Column> added = withAncestry(totals().stream().map(it -> it.column(false)).toList());
+    return added.stream().map(Column::name).distinct().count() == added.size();
   }
 
   private static RuntimeException badRows() {
@@ -137,6 +146,18 @@ public final class Side {
     return named;
   }
 
+  /** The one that a column has, if any. */
+  public @Nullable Total totalIn(Column column) {
+    return totals().stream()
+        .filter(it -> it.columnName().equals(column.name()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private List<Total> totals() {
+    return named == null ? List.of() : named.totals();
+  }
+
   /** Those that its key is computed from. Throws {@code BAD_PROJECTION} if it needs more. */
   public ColumnPaths keyPaths() {
     var uses = new ColumnUses();
@@ -182,6 +203,21 @@ public final class Side {
   /** Whether a query's expression, which starts at a row, is the key. */
   boolean hasKey(Expr expr) {
     return Paths.areSame(Paths.normalized(expr), key);
+  }
+
+  /** Whether it is a string that is computed from the key, and from nothing else of a row. */
+  boolean determines(Expr expr) {
+    return !isScalar() && expr instanceof Expr.Call && readsOnlyKey(expr);
+  }
+
+  private boolean readsOnlyKey(Expr expr) {
+    return hasKey(expr)
+        || expr instanceof Expr.StringLiteral
+        || expr instanceof Expr.NumberLiteral
+        || (expr instanceof Expr.Call call
+            && isAmong(call, STRING_FUNCTIONS)
+            && !call.arguments().isEmpty()
+            && call.arguments().stream().allMatch(this::readsOnlyKey));
   }
 
   /** The same for all spellings that differ only in spaces, brackets and abbreviations. */

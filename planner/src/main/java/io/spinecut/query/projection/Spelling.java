@@ -75,6 +75,13 @@ final class Spelling {
     return text.toString();
   }
 
+  /** Whether it selects elements or attributes, of any name or of one that is written as it is. */
+  static boolean isPlain(Expr.Step step) {
+    NodeTest test = step.test();
+    return test.kind() == (step.axis() == Axis.ATTRIBUTE ? NodeKind.ATTRIBUTE : NodeKind.ELEMENT)
+        && (test.name() == null || Column.isPlainName(test.name()));
+  }
+
   private static String step(Expr.Step step) {
     NodeTest test = step.test();
     String axis =

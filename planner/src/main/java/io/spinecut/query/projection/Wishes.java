@@ -71,7 +71,10 @@ public final class Wishes {
 
   /** The projection that has a column for each name in the query, if the sides can have one. */
   static Stream<Projection> imagined(List<Side> sides, Program query) {
-    List<Column> columns = Column.forNamesIn(query);
+    List<Column> columns =
+        Paths.both(
+            Column.forNamesIn(query),
+            Total.allIn(Inlining.bodyOf(query)).map(it -> it.column(true)).toList());
     try {
       Definition definition = Definition.of(sides);
       List<Part> parts =

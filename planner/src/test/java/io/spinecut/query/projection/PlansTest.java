@@ -56,6 +56,8 @@ class PlansTest {
           for $p in //p group by $k := $p/@u return median($p/n) ~ //p[@u][n] ~ @u
           count(distinct-values(//p[o][o/a/b > 1][l/_/c]/u)) ~ //p[l][o/a/b] ~ u
           count(distinct-values(//p[o = 'a'][o/a]/u)) ~ //p[o] ~ u
+          for $p in //p group by $k := $p/@u return count($p//b) ~ //p[count(.//b)] ~ @u
+          for $p in //p group by $k := substring($p/u, 2) return count(distinct-values($p/u)) ~ //p[.] ~ u
           count(//p[o/a][ref = //q[b]/@id]) ~ //p[o/a], //q[b] ~ ref, @id
           """)
   void aQueryWantsItsRowsByItsKey(String query, String rows, String key) {
@@ -78,7 +80,7 @@ class PlansTest {
           count(distinct-values(/json/_[line/_[qty > 5]]/rs/_/u))
           let $k := 10 return for $r in //p let $y := $k * $r/z group by $k := $r/u return sum($y)
           count(//p[number(n) = //q/number(n)])
-          count(distinct-values(//t[count(.//b) > 1]/p/@u))
+          count(distinct-values(//t[count(.//b[c]) > 1]/p/@u))
           count(distinct-values(//p[spinecut.0/a]/@u))
           let $q := //q/@id for $p in //p[ref = $q] group by $k := $p/ref return count($q)
           """)

@@ -6,6 +6,7 @@ import io.spinecut.query.projection.ColumnPaths;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.query.projection.Side;
+import io.spinecut.query.projection.Total;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,11 +58,12 @@ final class ColumnChoice {
             && first.isScalar() == last.isScalar()
             && first.named() == null
             && last.named() == null;
+    Inquirer once = inquirer.remembering();
     List<List<Column>> all = new ArrayList<>();
     for (Side side : definition.sides()) {
       var choice =
           new ColumnChoice(
-              inquirer, isXml, definition.namesInKey(), MOST_COLUMNS / (areShared ? 1 : 2));
+              once, isXml, definition.namesInKey(), MOST_COLUMNS / (areShared ? 1 : 2));
       all.add(areShared && !all.isEmpty() ? all.getFirst() : choice.of(side));
       var _ = new Part(side, all.getLast(), 0).keyColumns();
     }
@@ -80,9 +82,15 @@ final class ColumnChoice {
       requireCarriable(rows, ancestry);
     }
     if (side.named() instanceof ColumnPaths named) {
-      return side.withAncestry(named(rows, named.plus(side.keyPaths())));
+      List<Column> columns = new ArrayList<>(named(rows, named.plus(side.keyPaths())));
+      named.totals().forEach(it -> columns.add(it.column(isDisjoint(rows, it))));
+      return side.withAncestry(List.copyOf(columns));
     }
     return side.withAncestry(side.isScalar() ? own(rows, side.ownColumn()) : below(rows, 1));
+  }
+
+  private boolean isDisjoint(String rows, Total total) {
+    return inquirer.holds("sum(%1$s/count(%2$s)) = count(%1$s/%2$s)".formatted(rows, total.path()));
   }
 
   private List<Column> named(String parents, ColumnPaths paths) {
@@ -92,7 +100,7 @@ final class ColumnChoice {
   private Column named(String parents, String step, ColumnPaths paths) {
     String members = parents + "/" + step;
     if (step.startsWith("@")) {
-      if (!fits(parents, step, false, 1)) {
+      if (!fits(members, false)) {
         throw tooWide(step);
       }
       return new Column(step.substring(1), Column.Kind.ATTRIBUTE);
@@ -103,7 +111,7 @@ final class ColumnChoice {
       return new Column(step, Column.Kind.PARTIAL, named(members, inside));
     }
     boolean hasChildren = inquirer.holds("exists(%s/*)".formatted(members));
-    if (!(hasChildren && nest(members)) && fits(parents, step, hasChildren, repeats)) {
+    if (!(hasChildren && nest(members)) && fits(members, hasChildren)) {
       return new Column(step, repeats > 1 ? Column.Kind.REPEATED : Column.Kind.WHOLE);
     }
     if (hasChildren && repeats <= 1 && areObjects(members)) {
@@ -116,20 +124,17 @@ final class ColumnChoice {
     return Definition.refusal(path + " is too long to be copied to each row");
   }
 
-  private boolean fits(String parents, String step, boolean hasChildren, long repeats) {
+  private boolean fits(String members, boolean hasChildren) {
     String bytes =
         hasChildren
-            ? "string-length(string(.)) + %d * count(.//*)".formatted(BYTES_PER_NODE)
-            : "string-length(string(.))";
-    return repeats == 0
-        || !inquirer.holds(
-            "sum(%1$s/%2$s/(%3$s)) > %4$d * count(%1$s) or max(%1$s/sum(%2$s/(%3$s))) > %5$d"
-                .formatted(
-                    parents,
-                    step,
-                    bytes,
-                    hasChildren ? MOST_MEAN_NAMED_BYTES : MOST_MEAN_TEXT_BYTES,
-                    MOST_NAMED_BYTES));
+            ? "%s/(string-length(string(.)) + %d * count(.//*))".formatted(members, BYTES_PER_NODE)
+            : members + "/string-length(string(.))";
+    return !inquirer.holds(
+        "avg(%1$s) > %2$d or max(%1$s) > %3$d"
+            .formatted(
+                bytes,
+                hasChildren ? MOST_MEAN_NAMED_BYTES : MOST_MEAN_TEXT_BYTES,
+                MOST_NAMED_BYTES));
   }
 
   private boolean areObjects(String members) {

@@ -5,6 +5,7 @@ import io.spinecut.query.projection.Column;
 import io.spinecut.query.projection.Projection;
 import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.query.projection.Side;
+import io.spinecut.query.projection.Total;
 import java.util.List;
 
 /**
@@ -32,6 +33,10 @@ record Listing(Projection projection) {
 
   String cell(Part part, Column.Located at) {
     Side side = part.side();
+    if (side.totalIn(at.column()) instanceof Total total) {
+      String text = projection.isXml() ? "concat('<%2$s>', %1$s, '</%2$s>')" : "string(%s)";
+      return rowOf(side) + "/" + text.formatted(total, total.columnName());
+    }
     if (side.ancestry() instanceof Ancestry ancestry && Ancestry.isReserved(at.path())) {
       return cellOfAncestor(side, ancestry, at);
     }
@@ -46,6 +51,7 @@ record Listing(Projection projection) {
     return switch (column.kind()) {
       case ATTRIBUTE -> path + "/string()";
       case PARTIAL -> path + "/json-type(.)";
+      case TOTAL, DISJOINT_TOTAL -> throw new IllegalArgumentException("a total is no copy");
       case WHOLE -> "serialize(%s)".formatted(path);
       case REPEATED ->
           "string-join(%s, '%s')"

@@ -117,6 +117,7 @@ class ProjectionsTest {
         "declared",
         "ancestors",
         "lets",
+        "totals",
         "by-second-key"
       })
   void theProjectionsThatAQueryWantsGiveTheSameAnswers(String kind) {
