@@ -12,19 +12,11 @@ import java.time.Duration;
 public record ProjectionSettings(long leastBytes, Duration leastTaskTime, long budgetPercent) {
   private static final String PREFIX = "spinecut.projections.";
 
-  /**
-   * None is chosen by default. With 100, keyed queries come to cost a fraction of their task time.
-   * But builds go through text and a stored result, and on a loaded cluster they took minutes and
-   * starved the queries (journal/where-the-time-goes-with-projections.md). Raise it on a cluster
-   * with idle cores, and for all once a build costs less than an ingest.
-   */
-  private static final long BUDGET_PERCENT = 0;
-
   /** The defaults, except where a system property gives another value. */
   public static ProjectionSettings fromSystemProperties() {
     return new ProjectionSettings(
         Long.getLong(PREFIX + "leastBytes", 64_000_000),
         Duration.ofMillis(Long.getLong(PREFIX + "leastTaskMillis", 50)),
-        Long.getLong(PREFIX + "budgetPercent", BUDGET_PERCENT));
+        Long.getLong(PREFIX + "budgetPercent", 100));
   }
 }

@@ -20,12 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AutomaticProjectionsTest {
   private static final Map<String, String> PROPERTIES =
       Map.of(
-          "spinecut.projections.leastBytes",
-          "100000",
-          "spinecut.projections.leastTaskMillis",
-          "0",
-          "spinecut.projections.budgetPercent",
-          "100");
+          "spinecut.projections.leastBytes", "100000", "spinecut.projections.leastTaskMillis", "0");
   private static final String USERS = "count(distinct-values(/json/_/user))";
 
   private TestCluster cluster;

@@ -206,7 +206,8 @@ public final class ProjectionText {
       if (valueOf(field) instanceof Slice value) {
         switch (field.column.kind()) {
           case ATTRIBUTE -> {}
-          case WHOLE, REPEATED, TOTAL, DISJOINT_TOTAL -> out.write(value.bytes(), value.start(), value.end());
+          case WHOLE, REPEATED, TOTAL, DISJOINT_TOTAL ->
+              out.write(value.bytes(), value.start(), value.end());
           case PARTIAL -> writeElement(field.column.name(), field.members);
         }
       }
