@@ -189,7 +189,7 @@ public final class Query {
     return of(new Source(text), Parser.parse(text, parameters));
   }
 
-  private static Query of(Source source, Program parsed) {
+  static Query of(Source source, Program parsed) {
     return new Query(
         source,
         DeepStack.run(

@@ -62,6 +62,7 @@ public final class Parser {
   private final Externals externals;
   private final Constructors constructors;
   private int nesting;
+  private boolean takesUpdates;
 
   private Parser(Source source, Parameters parameters) {
     this.externals = new Externals(source, parameters);
@@ -83,6 +84,13 @@ public final class Parser {
   /** The same, with values for its external variables. They become literals. */
   public static Program parse(String text, Parameters parameters) {
     return of(text, parameters).program();
+  }
+
+  /** The same for an update, in which the {@link Updating} expressions are calls. */
+  public static Program parseUpdate(String text, Parameters parameters) {
+    Parser parser = of(text, parameters);
+    parser.takesUpdates = true;
+    return parser.program();
   }
 
   private static Parser of(String text, Parameters parameters) {
@@ -239,6 +247,8 @@ public final class Parser {
       expr = quantified();
     } else if (tokens.at("if", "(")) {
       expr = conditional();
+    } else if (Updating.startsAt(tokens)) {
+      expr = Updating.parse(tokens, takesUpdates, this::single);
     } else {
       expr = or();
     }

@@ -8,6 +8,7 @@ import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.FunctionDeclaration;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.logical.Program;
+import io.spinecut.query.syntax.Updating;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import java.util.HashMap;
@@ -237,6 +238,10 @@ public final class Views {
       case "root" -> {
         var _ = set(first);
         yield Type.ofRows(Labels.DOCUMENT);
+      }
+      case Updating.POSITION -> {
+        expandIf(first.hasColumns());
+        yield Type.VALUES;
       }
       case "has-children" -> {
         expandIf(true);

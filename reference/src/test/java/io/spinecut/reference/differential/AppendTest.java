@@ -292,7 +292,7 @@ class AppendTest {
         any(MERGED_BYTES, random));
   }
 
-  private static Grown repack(Grown grown, RandomGenerator random) {
+  static Grown repack(Grown grown, RandomGenerator random) {
     int odds = random.nextInt(1, 5);
     return grown.repack(
         anyCut(Format.XML, "", random).tiles(),
@@ -300,7 +300,7 @@ class AppendTest {
         _ -> random.nextInt(odds) == 0);
   }
 
-  private static IngestOptions anyCut(Format format, String text, RandomGenerator random) {
+  static IngestOptions anyCut(Format format, String text, RandomGenerator random) {
     return IngestOptions.of(format)
         .withChunkBytes(
             1
@@ -313,7 +313,7 @@ class AppendTest {
     return choices[random.nextInt(choices.length)];
   }
 
-  private static void assertSame(Grown grown, Grown expected, String what) {
+  static void assertSame(Grown grown, Grown expected, String what) {
     assertThat(grown.export()).as(what).isEqualTo(expected.export());
     assertThat(counts(grown.manifest())).as(what).isEqualTo(counts(expected.manifest()));
   }

@@ -3,22 +3,38 @@ package io.spinecut.reference.differential;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.formats.Exporter;
+import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.Splitter;
 import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.query.Query;
+import io.spinecut.query.SerialExecutor;
+import io.spinecut.query.UpdateQuery;
+import io.spinecut.query.model.Page;
+import io.spinecut.query.syntax.Parameters;
+import io.spinecut.results.rows.Cells;
+import io.spinecut.results.rows.Rows;
+import io.spinecut.results.store.Block;
+import io.spinecut.results.store.Blocks;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.format.v3.ChunkFile;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.spine.Run;
 import io.spinecut.tree.spine.SpinePlan;
+import io.spinecut.tree.splice.Edits;
+import io.spinecut.tree.splice.NodeIndex;
 import io.spinecut.tree.splice.Repacking;
 import io.spinecut.tree.splice.Rewrite;
 import io.spinecut.tree.splice.Site;
 import io.spinecut.tree.splice.Splice;
 import io.spinecut.tree.splice.Survey;
+import io.spinecut.tree.splice.Update;
+import io.spinecut.tree.splice.UpdateTask;
 import io.spinecut.tree.write.Draft;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -32,10 +48,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** A document in memory that is appended to, by the steps that a cluster takes. */
+/** A document in memory that is appended to or updated, by the steps that a cluster takes. */
 record Grown(Manifest manifest, List<Chunk> chunks) {
   static Grown of(String text, IngestOptions options) {
     return seal(text, options, 0);
@@ -62,6 +79,66 @@ record Grown(Manifest manifest, List<Chunk> chunks) {
     List<Rewrite.Result> results = run(splice.rewrites(), inputs, options.tiles(), own);
     inputs.addAll(own.subList(source.chunks.size(), own.size()));
     return next(splice.finish(id(), _ -> false, wrapper, results), own);
+  }
+
+  Grown update(String text, TileLimits tiles) {
+    Map<Integer, Edits> edits = editsOf(new UpdateQuery(text, Parameters.NONE));
+    BiFunction<UpdateTask, OutputStream, byte[]> worker =
+        (task, out) ->
+            UpdateTask.fromBytes(task.toBytes())
+                .run(chunks::get, it -> edits.getOrDefault(it, new Edits()), tiles, out, () -> {});
+    var update =
+        new Update(
+            manifest,
+            Format.parse(manifest.format()) == Format.XML,
+            edits.keySet(),
+            tasks ->
+                tasks.stream()
+                    .map(it -> worker.apply(it, OutputStream.nullOutputStream()))
+                    .toList());
+    List<Chunk> own = new ArrayList<>();
+    List<byte[]> reports = new ArrayList<>();
+    for (UpdateTask revision : update.revisions()) {
+      var out = new ByteArrayOutputStream();
+      reports.add(worker.apply(revision, out));
+      own.add(ChunkFile.open(bytes(out)));
+    }
+    return next(update.finish(id(), reports), own);
+  }
+
+  private Map<Integer, Edits> editsOf(UpdateQuery update) {
+    NodeIndex index = NodeIndex.fromBytes(NodeIndex.of(manifest).toBytes());
+    Map<Integer, Edits> edits = new HashMap<>();
+    var receiver =
+        new UpdateQuery.Receiver() {
+          @Override
+          public void delete(long position) {
+            NodeIndex.Place place = index.place(position);
+            of(place).delete(place.slot(), (int) place.node());
+          }
+
+          @Override
+          public void replace(long position, JsonType type, Slice text) {
+            NodeIndex.Place place = index.place(position);
+            of(place).replace(place.slot(), (int) place.node(), type, text);
+          }
+
+          private Edits of(NodeIndex.Place place) {
+            return edits.computeIfAbsent(place.chunk(), _ -> new Edits());
+          }
+        };
+    for (Query listing : update.listings()) {
+      var shelf = new MemoryShelf();
+      Page all = new Page(0, 0, true).storingOn(shelf);
+      var table =
+          Objects.requireNonNull(listing.run(manifest, all, new SerialExecutor(chunks)).table());
+      for (Block block : Blocks.fetch(new io.spinecut.results.store.Run(table.blocks()), shelf)) {
+        for (Rows rows = Blocks.unpack(block).rows(); rows.hasNext(); ) {
+          UpdateQuery.read(rows.next().cells(new Cells()), 0, receiver);
+        }
+      }
+    }
+    return edits;
   }
 
   private static Survey.Findings survey(Chunk chunk, Survey survey) {

@@ -105,6 +105,57 @@ public final class Census implements Profile {
     part.unlisted.forEach((kind, less) -> unlistedTally(kind).subtract(less));
   }
 
+  /** One that has counted nothing, and lists the same names, and texts. */
+  public Census withoutNodes() {
+    Census empty = new Census();
+    listed.keySet().forEach(key -> empty.listed.put(key, new Tally()));
+    empty.listed.put(new Key(NodeKind.TEXT, ""), new Tally());
+    return empty;
+  }
+
+  /** As {@link #tally}, but it lists no further name. */
+  public Tally tallyAsListed(Label label) {
+    Tally tally = counting(new Key(label.kind(), label.name()));
+    tally.types |= 1 << label.type().ordinal();
+    return tally;
+  }
+
+  /** Whether {@link #replace} would leave a name a type or an end of its range that it may lack. */
+  public boolean needsMoreThan(Census lost, Census gained) {
+    return listed.entrySet().stream()
+        .anyMatch(it -> it.getValue().needsMoreThan(lost.of(it.getKey()), gained.of(it.getKey())));
+  }
+
+  /**
+   * Puts some nodes in the place of others. Both were counted from {@link #withoutNodes}, and the
+   * flags of the gained ones have been merged already.
+   *
+   * @param isAll whether the lost ones are all that it had
+   */
+  public void replace(Census lost, Census gained, boolean isAll) {
+    gained.unlisted.forEach((kind, more) -> unlistedTally(kind).add(more));
+    lost.unlisted.forEach((kind, less) -> unlistedTally(kind).subtract(less));
+    for (Key key : List.copyOf(listed.keySet())) {
+      Tally tally = counting(key);
+      long count = tally.count - lost.of(key).count + gained.of(key).count;
+      tally.replace(lost.of(key), gained.of(key), isAll);
+      if (count <= 0) {
+        listed.remove(key);
+      }
+      if (count <= 0 && tally.incomplete) {
+        // Others of its name may be left, and have been counted among the unlisted.
+        Tally others = unlistedTally(key.kind());
+        others.merge(tally);
+        others.count = Math.max(0, others.count + count);
+        hidden = null;
+      }
+    }
+  }
+
+  private Tally of(Key key) {
+    return Objects.requireNonNullElseGet(listed.get(key), Tally::new);
+  }
+
   /** Changes how many nodes have a label. */
   public void recount(Label label, int change) {
     counting(new Key(label.kind(), label.name())).count += change;

@@ -64,6 +64,40 @@ public final class DepthProfile {
     }
   }
 
+  /** Adds one element. */
+  public void add(long depth) {
+    deepest = Math.max(deepest, depth);
+    elements[band(depth)]++;
+  }
+
+  /** Whether {@link #replace} can be sure of the deepest only if no other element lies deeper. */
+  public boolean needsMoreThan(DepthProfile lost, DepthProfile gained) {
+    int top = lowestBand(lost, gained);
+    return lost.deepest == deepest
+        && gained.deepest < deepest
+        && top >= EXACT
+        && elements[top] > lost.elements[top];
+  }
+
+  /** Puts some elements in the place of others, and none of them deeper than the deepest. */
+  public void replace(DepthProfile lost, DepthProfile gained) {
+    int top = lowestBand(lost, gained);
+    if (lost.deepest == deepest) {
+      deepest = top < EXACT ? top : gained.deepest;
+    }
+    for (int band = 0; band < BANDS; band++) {
+      elements[band] += gained.elements[band] - lost.elements[band];
+    }
+  }
+
+  private int lowestBand(DepthProfile lost, DepthProfile gained) {
+    int band = band(deepest);
+    while (band > 0 && elements[band] - lost.elements[band] + gained.elements[band] == 0) {
+      band--;
+    }
+    return band;
+  }
+
   /** Leaves out the root element. */
   public void removeTopmost() {
     int band = 0;

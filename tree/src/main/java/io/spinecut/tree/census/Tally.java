@@ -112,6 +112,47 @@ public final class Tally {
     numbers = Math.max(0, numbers - part.numbers);
   }
 
+  /** Whether the lost nodes had a type or an end of the range that only the rest can confirm. */
+  boolean needsMoreThan(Tally lost, Tally gained) {
+    if (incomplete) {
+      return false;
+    }
+    return (count > lost.count && (lost.types & ~gained.types) != 0)
+        || (numbers > lost.numbers
+            && ((reachesDown(lost) && !reachesDown(gained))
+                || (reachesUp(lost) && !reachesUp(gained))));
+  }
+
+  private boolean reachesDown(Tally part) {
+    return part.minimum() instanceof BigDecimal its
+        && minimum() instanceof BigDecimal own
+        && its.compareTo(own) <= 0;
+  }
+
+  private boolean reachesUp(Tally part) {
+    return part.maximum() instanceof BigDecimal its
+        && maximum() instanceof BigDecimal own
+        && its.compareTo(own) >= 0;
+  }
+
+  void replace(Tally lost, Tally gained, boolean isAll) {
+    if (isAll || (!incomplete && count <= lost.count)) {
+      types = 0;
+    }
+    if (isAll || (!incomplete && numbers <= lost.numbers)) {
+      setRange(List.of());
+    }
+    add(gained);
+    subtract(lost);
+  }
+
+  /** As {@link #merge}, for nodes whose strings' forms are here already. */
+  void add(Tally counted) {
+    StringForms known = forms;
+    merge(counted);
+    forms = known;
+  }
+
   void write(ByteWriter out) {
     settle();
     out.writeVarint(types | places << TYPE_BITS);

@@ -5,15 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
-import io.spinecut.tree.Piece;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.ByteWriter;
-import io.spinecut.tree.format.v3.DocumentWalk;
 import io.spinecut.tree.spine.DraftReport;
 import io.spinecut.tree.write.TokenSink;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a sink the tokens of some stretches, one after another. */
+/** Gives a sink the nodes that it is shown, as tokens. */
 final class Replay implements DocumentVisitor {
   private final TokenSink sink;
   private final ByteWriter content = new ByteWriter();
@@ -21,19 +19,8 @@ final class Replay implements DocumentVisitor {
   /** The open text, comment or instruction, for as long as it may yet turn out to be short. */
   private @Nullable Label held;
 
-  private long step;
-  private long from;
-  private long to;
-
   Replay(TokenSink sink) {
     this.sink = sink;
-  }
-
-  void play(Piece piece, Stretch stretch) {
-    step = 0;
-    from = stretch.from();
-    to = stretch.to();
-    DocumentWalk.walk(piece, this);
   }
 
   DraftReport finish() {
@@ -42,33 +29,7 @@ final class Replay implements DocumentVisitor {
   }
 
   @Override
-  public boolean skips(long nodes) {
-    return skips(nodes, nodes);
-  }
-
-  @Override
-  public boolean skips(long opens, long closes) {
-    boolean skipped = step + opens + closes < from;
-    step += skipped ? opens + closes : 0;
-    return skipped;
-  }
-
-  @Override
-  public boolean isDone() {
-    return step > to;
-  }
-
-  @Override
-  public void hole() {
-    step++;
-  }
-
-  @Override
   public void open(Label label) {
-    step++;
-    if (!tookStep()) {
-      return;
-    }
     switch (label.kind()) {
       case DOCUMENT -> sink.openDocument();
       case ELEMENT -> {
@@ -84,19 +45,14 @@ final class Replay implements DocumentVisitor {
 
   @Override
   public void namespace(String name, Slice value) {
-    if (tookStep()) {
-      byte[] bytes = name.getBytes(UTF_8);
-      var _ = sink.namespace(bytes, 0, bytes.length, value.bytes(), value.start(), value.end());
-    }
+    byte[] bytes = name.getBytes(UTF_8);
+    var _ = sink.namespace(bytes, 0, bytes.length, value.bytes(), value.start(), value.end());
   }
 
   @Override
   public void attribute(String name, Slice value) {
-    step += 2;
-    if (tookStep()) {
-      byte[] bytes = name.getBytes(UTF_8);
-      var _ = sink.attribute(bytes, 0, bytes.length, value.bytes(), value.start(), value.end());
-    }
+    byte[] bytes = name.getBytes(UTF_8);
+    var _ = sink.attribute(bytes, 0, bytes.length, value.bytes(), value.start(), value.end());
   }
 
   @Override
@@ -111,9 +67,6 @@ final class Replay implements DocumentVisitor {
 
   @Override
   public void fragment(NodeKind kind, Slice part) {
-    if (step < from || step > to) {
-      return;
-    }
     if (held != null && content.size() + part.length() <= sink.longestValue()) {
       content.write(part.bytes(), part.start(), part.end());
     } else {
@@ -124,10 +77,6 @@ final class Replay implements DocumentVisitor {
 
   @Override
   public void close(Label label) {
-    step++;
-    if (!tookStep()) {
-      return;
-    }
     if (held != null) {
       held = null;
       addShort(label);
@@ -137,11 +86,6 @@ final class Replay implements DocumentVisitor {
       byte[] name = label.name().getBytes(UTF_8);
       sink.closeOuter(label.kind(), label.type(), name, 0, name.length, 0, 0);
     }
-  }
-
-  /** Whether the last step is one of the stretch. */
-  private boolean tookStep() {
-    return step > from && step <= to;
   }
 
   private void addShort(Label label) {

@@ -23,8 +23,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -50,7 +50,7 @@ public record Rewrite(List<List<Stretch>> passages) {
 
     public static Result fromBytes(byte[] bytes) {
       ByteReader in = new ByteReader(bytes, 0);
-      List<DraftReport> drafts = readAll(in, () -> DraftReport.fromBytes(in.readSized()));
+      List<DraftReport> drafts = Lists.read(in, _ -> DraftReport.fromBytes(in.readSized()));
       return new Result(ChunkReport.fromBytes(in.readSized()), drafts);
     }
   }
@@ -63,6 +63,20 @@ public record Rewrite(List<List<Stretch>> passages) {
   /** Writes the chunk. {@code pause} is called often, and may wait. */
   public Result run(
       IntFunction<? extends Chunk> chunks, TileLimits tiles, OutputStream out, Runnable pause) {
+    return write(
+        (passage, sink) ->
+            passage.forEach(it -> new StretchWalk(it).run(chunks.apply(it.chunk()), sink)),
+        tiles,
+        out,
+        pause);
+  }
+
+  /** The same with the nodes that a player gives for each passage. */
+  Result write(
+      BiConsumer<List<Stretch>, DocumentVisitor> player,
+      TileLimits tiles,
+      OutputStream out,
+      Runnable pause) {
     List<Draft> drafts = new ArrayList<>();
     List<DraftReport> reports = new ArrayList<>();
     GrowingBytes draft = new GrowingBytes();
@@ -70,9 +84,7 @@ public record Rewrite(List<List<Stretch>> passages) {
       draft.reset();
       try (var sink = new TokenSink(new PausingOutput(draft, pause), tiles)) {
         Replay replay = new Replay(sink);
-        for (Stretch stretch : passage) {
-          replay.play(chunks.apply(stretch.chunk()).piece(stretch.slot()), stretch);
-        }
+        player.accept(passage, replay);
         reports.add(replay.finish());
       }
       drafts.add(Draft.of(MemorySegment.ofArray(draft.toByteArray())));
@@ -120,20 +132,12 @@ public record Rewrite(List<List<Stretch>> passages) {
 
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter();
-    out.writeVarint(passages.size());
-    for (List<Stretch> passage : passages) {
-      out.writeVarint(passage.size());
-      passage.forEach(stretch -> stretch.write(out));
-    }
+    Lists.write(passages, (passage, _) -> Lists.write(passage, Stretch::write, out), out);
     return out.toArray();
   }
 
   public static Rewrite fromBytes(byte[] bytes) {
     ByteReader in = new ByteReader(bytes, 0);
-    return new Rewrite(readAll(in, () -> readAll(in, () -> Stretch.read(in))));
-  }
-
-  private static <T> List<T> readAll(ByteReader in, Supplier<T> reader) {
-    return Stream.generate(reader).limit(in.readCount()).toList();
+    return new Rewrite(Lists.read(in, _ -> Lists.read(in, Stretch::read)));
   }
 }

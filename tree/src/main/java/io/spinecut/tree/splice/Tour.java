@@ -59,6 +59,13 @@ final class Tour {
     return before.between(before.to() + 1, 2 * (extent.before() + extent.after()) + 1);
   }
 
+  /** One, or two if the piece has a hole. */
+  List<Stretch> stretchesOf(int number) {
+    return skeleton.extent(number).levels() > 0
+        ? List.of(upToHole(number), afterHole(number))
+        : List.of(upToHole(number));
+  }
+
   /** Only before the first cut. */
   Place place(long position) {
     long left = position;
@@ -107,7 +114,8 @@ final class Tour {
         : Lineage.UNKNOWN;
   }
 
-  private int number(Stretch stretch) {
+  /** Its piece's number in the skeleton. */
+  int number(Stretch stretch) {
     return Objects.requireNonNull(numbers.get(stretch.piece()));
   }
 }

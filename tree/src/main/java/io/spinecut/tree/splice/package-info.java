@@ -1,2 +1,2 @@
-/** Appends: putting one stored document into another by writing only a few chunks anew. */
+/** Appends, updates and compaction: new versions of which only a few chunks are written anew. */
 package io.spinecut.tree.splice;

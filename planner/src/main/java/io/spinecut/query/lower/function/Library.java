@@ -8,6 +8,7 @@ import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atoms;
+import io.spinecut.query.lower.value.Comparisons;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.Mapping;
@@ -19,6 +20,7 @@ import io.spinecut.query.lower.value.Words;
 import io.spinecut.query.rewrite.AnalyzedStrings;
 import io.spinecut.query.rewrite.RandomCallers;
 import io.spinecut.query.rewrite.RandomCalls;
+import io.spinecut.query.syntax.Updating;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,9 @@ public final class Library {
     SequenceFunctions.register(library);
     NodeFunctions.register(library);
     library.add("has-position", 2, 2, Positioned::test);
+    library.add(
+        Updating.POSITION,
+        (context, nodes) -> Singles.single(context, Comparisons.ranks(context, nodes)));
     library.add(RandomCallers.FUNCTION, 2, 2, (_, all) -> RandomNumbers.through(all));
     library.add(RandomCalls.FUNCTION, 2, Integer.MAX_VALUE, RandomNumbers::draw);
     library.add(

@@ -58,7 +58,8 @@ public final class Comparisons {
     return value(context, relation, ranks(context, left), ranks(context, right));
   }
 
-  private static Value ranks(Context context, Value value) {
+  /** The position of each node. */
+  public static Value ranks(Context context, Value value) {
     return Mapping.map(
         context,
         value,
