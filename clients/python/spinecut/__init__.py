@@ -1,6 +1,6 @@
 """A client for Spinecut's HTTP API. Start with `Client`."""
 
-from .answers import Cell, Node, Result, Row, Scalar, SkippedLines, Table, Version
+from .answers import Cell, Node, Result, Row, Scalar, SkippedLines, Table, Update, Version
 from .backups import BackupTarget
 from .client import Client
 from .errors import HintWarning, SpinecutError
@@ -17,5 +17,6 @@ __all__ = [
     "SkippedLines",
     "SpinecutError",
     "Table",
+    "Update",
     "Version",
 ]

@@ -137,6 +137,26 @@ def read_version(reply: Json) -> Version:
     return Version(**same, source_bytes=reply["sourceBytes"], stored_bytes=reply["storedBytes"])
 
 
+@dataclass(frozen=True)
+class Update:
+    """What an update has changed, or would."""
+
+    # The nodes that it named for deletion, without those inside them, and those given a value.
+    deleted: int
+    replaced: int
+    # The version in which it chose them.
+    source_version: int
+    # None after a dry run.
+    saved: Version | None
+    hints: tuple[str, ...] = field(default=(), compare=False)
+
+
+def read_update(reply: Json) -> Update:
+    saved = read_version(reply) if "version" in reply else None
+    hints = tuple(reply.get("hints", ()))
+    return Update(reply["deleted"], reply["replaced"], reply["sourceVersion"], saved, hints)
+
+
 def read_result(reply: Json) -> Result:
     kind, answer = reply["type"], reply["answer"]
     return Result(

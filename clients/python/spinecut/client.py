@@ -20,7 +20,19 @@ from typing import TYPE_CHECKING, BinaryIO, Literal, cast, TypeVar
 from urllib.parse import quote, urlencode
 
 from .activity import Activity, crc32c
-from .answers import Json, Node, Result, Row, Scalar, Table, Version, read_result, read_version
+from .answers import (
+    Json,
+    Node,
+    Result,
+    Row,
+    Scalar,
+    Table,
+    Update,
+    Version,
+    read_result,
+    read_update,
+    read_version,
+)
 from .backups import BackupTarget
 from .coordinator import Coordinator, Request
 from .downloads import ResumingCopy, file_of_scalar, ranges, write_all
@@ -316,9 +328,11 @@ class Client:
         given = {"rows": rows, "id": id, "parent": parent, "children": children, "version": version}
         members = {key: value for key, value in given.items() if value is not None}
         body = to_json({"document": document} | members)
-        return _under(
-            request_id,
-            lambda key: self._derive(into, "from-rows", body, key, if_version, on_progress),
+        return read_version(
+            _under(
+                request_id,
+                lambda key: self._derive(into, "from-rows", body, key, if_version, on_progress),
+            )
         )
 
     def query_into(
@@ -335,8 +349,34 @@ class Client:
     ) -> Version:
         """Stores a query's rows as `into`, without fetching them. One `id` makes one version."""
         body = _body(document, text, version, parameters)
-        return _under(
-            id, lambda key: self._derive(into, "from-query", body, key, if_version, on_progress)
+        return read_version(
+            _under(
+                id, lambda key: self._derive(into, "from-query", body, key, if_version, on_progress)
+            )
+        )
+
+    def update(
+        self,
+        document: str,
+        text: str,
+        *,
+        parameters: Parameters | None = None,
+        id: str | None = None,
+        if_version: int | None = None,
+        dry_run: bool = False,
+        on_progress: Callable[[Json], object] | None = None,
+    ) -> Update:
+        """Deletes nodes or replaces their values, as a new version. One `id` makes one version.
+
+        `text` has the XQuery Update Facility's `delete` and `replace value of`. A dry run checks
+        and counts them, and stores nothing.
+        """
+        given = {"parameters": parameters} if parameters else {}
+        body = to_json({"query": text, "dryRun": dry_run} | given)
+        return read_update(
+            _under(
+                id, lambda key: self._derive(document, "update", body, key, if_version, on_progress)
+            )
         )
 
     def _derive(
@@ -347,7 +387,7 @@ class Client:
         id: str,
         if_version: int | None,
         on_progress: Callable[[Json], object] | None,
-    ) -> Version:
+    ) -> Json:
         headers = {"Content-Type": "application/json", "Idempotency-Key": _checked_id(id)}
         if if_version is not None:
             headers["If-Match"] = str(if_version)
@@ -364,7 +404,7 @@ class Client:
                 headers[UPLOAD_HEADER] = reply["upload"]
                 if on_progress:
                     on_progress(reply["progress"])
-        return read_version(reply)
+        return reply
 
     def scalar(
         self,

@@ -74,6 +74,21 @@ class EndToEndTest {
   }
 
   @Test
+  void anUpdateSaysWhatItChanges() {
+    shell().withInput("<r>a<p by='x'><p by='y'/></p>b<p by='z'/></r>").output("ingest", "upd", "-");
+    String change =
+        "declare variable $by external;"
+            + " delete nodes //p[@by = $by], replace value of node //@by[. = 'z'] with 7";
+
+    assertThat(shell().output("update", "upd", change, "--param", "by=\"x\"", "--dry-run"))
+        .isEqualTo("would delete 1 node and replace 1 value in version 1\n");
+    assertThat(shell().output("update", "upd", change, "--param", "by=\"x\"", "--if-version", "1"))
+        .contains("version 2")
+        .endsWith("deleted 1 node and replaced 1 value\n");
+    assertThat(shell().output("export", "upd")).isEqualTo("<r>ab<p by=\"7\"/></r>\n");
+  }
+
+  @Test
   void documentsAndAnswersSurviveKillingEveryProcess() throws IOException, InterruptedException {
     var deep = new SyntheticDocument(Shape.CATERPILLAR, Notation.XML, 100_000, 0, 7);
     Path file = Files.write(folder.resolve("deep.xml"), deep.toBytes());

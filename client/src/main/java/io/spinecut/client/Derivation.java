@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Has the cluster make one document from another. Every request for the work names an upload that
  * was begun first, so aborting that ends them all, however late one arrives.
  *
- * @param route from-rows or from-query
+ * @param route from-rows, from-query or update
  */
 record Derivation(
     Transport transport,

@@ -218,6 +218,16 @@ public final class SpinecutClient {
         .run(progress);
   }
 
+  /** Deletes nodes or replaces their values, as a new version. Its ID makes one at most. */
+  public UpdateResult update(UpdateRequest request) {
+    return update(request, _ -> {});
+  }
+
+  /** The same, with progress. */
+  public UpdateResult update(UpdateRequest request, Consumer<Round> progress) {
+    return request.run(transport, progress);
+  }
+
   /** Gives up an open upload, by the cluster's own ID for it. */
   public void abort(String upload) {
     change(new Request("DELETE", "uploads", upload));

@@ -16,6 +16,7 @@ public final class Commands {
           "ingest",
           "query",
           "nest",
+          "update",
           "eval",
           "explain",
           "describe",
@@ -71,6 +72,7 @@ public final class Commands {
       case "ingest" -> new IngestCommand(terminal);
       case "query" -> new QueryCommand(terminal);
 
+      case "update" -> new UpdateCommand(terminal);
       case "nest" -> new NestCommand(terminal);
       case "eval" -> new EvalCommand(terminal);
       case "explain" -> new ExplainCommand(terminal);

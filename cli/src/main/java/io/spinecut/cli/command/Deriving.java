@@ -7,12 +7,14 @@ import io.spinecut.client.ApiException;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.DocumentVersion;
 import io.spinecut.client.Ids;
+import io.spinecut.client.JsonObject;
 import io.spinecut.client.Round;
 import io.spinecut.client.SpinecutClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Waits while the cluster makes one document from another, and calls that off on Ctrl-C. */
@@ -22,17 +24,25 @@ record Deriving(Terminal terminal, ClientSettings settings, boolean json) {
   private static final Duration ABORT_PATIENCE = Duration.ofSeconds(10);
 
   /** Sends the request under an ID. */
-  interface Work {
-    DocumentVersion run(SpinecutClient client, String id, Consumer<Round> progress);
+  interface Work<T> {
+    T run(SpinecutClient client, String id, Consumer<Round> progress);
   }
 
-  void run(@Nullable String id, Work work) throws IOException {
-    DocumentVersion saved = id != null ? await(id, work) : Ids.underNew(key -> await(key, work));
-    saved.json().texts("hints").forEach(terminal::hint);
-    terminal.println(json ? saved.json().toString() : summary(saved));
+  void run(@Nullable String id, Work<DocumentVersion> work) throws IOException {
+    run(
+        id,
+        (client, key, progress) -> work.run(client, key, progress).json(),
+        reply -> summary(new DocumentVersion(reply)));
   }
 
-  private DocumentVersion await(String id, Work work) {
+  void run(@Nullable String id, Work<JsonObject> work, Function<JsonObject, String> summary)
+      throws IOException {
+    JsonObject reply = id != null ? await(id, work) : Ids.underNew(key -> await(key, work));
+    reply.texts("hints").forEach(terminal::hint);
+    terminal.println(json ? reply.toString() : summary.apply(reply));
+  }
+
+  private JsonObject await(String id, Work<JsonObject> work) {
     AtomicReference<@Nullable String> upload = new AtomicReference<>();
     Meter meter = Meter.ofTasks(terminal);
     Runnable callOff =

@@ -4,19 +4,25 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
-import io.spinecut.cluster.derive.Derivation;
 import io.spinecut.cluster.derive.Derivations;
 import io.spinecut.cluster.derive.Listing;
 import io.spinecut.cluster.derive.Nest;
+import io.spinecut.cluster.derive.Recipe;
+import io.spinecut.cluster.derive.Updating;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Makes a version of one document from another: the tree of its rows, or a query's answer. */
+/**
+ * Makes a version of one document from stored ones: a tree of rows, a query's answer, or an update.
+ */
 public final class DerivationRoutes {
   private static final String NEST = "/v1/documents/{name}/from-rows";
   private static final String QUERY = "/v1/documents/{name}/from-query";
+  private static final String UPDATE = "/v1/documents/{name}/update";
 
   /** Opens the upload and starts no work, so that a client can call off all that follows. */
   private static final String BEGIN = "/begin";
@@ -36,11 +42,18 @@ public final class DerivationRoutes {
         HandlerType.POST, NEST + BEGIN, Role.WRITE, (it, caller) -> begin(it, nest(it, caller)));
     routes.add(
         HandlerType.POST, QUERY + BEGIN, Role.WRITE, (it, caller) -> begin(it, query(it, caller)));
+    routes.add(
+        HandlerType.POST, UPDATE, Role.WRITE, (it, caller) -> submit(it, update(it, caller)));
+    routes.add(
+        HandlerType.POST,
+        UPDATE + BEGIN,
+        Role.WRITE,
+        (it, caller) -> begin(it, update(it, caller)));
   }
 
   /** Whether the route is one of these, which read {@link Conditions#latestVersion}. */
   static boolean serves(Routes.Route route) {
-    return route.path().startsWith(NEST) || route.path().startsWith(QUERY);
+    return Stream.of(NEST, QUERY, UPDATE).anyMatch(route.path()::startsWith);
   }
 
   private Derivations.Request nest(Context context, Caller caller) throws IOException {
@@ -65,8 +78,21 @@ public final class DerivationRoutes {
     return request(context, caller, body, new Listing(text, Requests.queryParameters(body)));
   }
 
+  private Derivations.Request update(Context context, Caller caller) throws IOException {
+    JsonNode body = Requests.body(context, "query", "dryRun", Requests.PARAMETERS);
+    String text = QueryRoutes.text(body);
+    Guard.audit(context, "query", text);
+    if (body.has("dryRun") && !body.get("dryRun").isBoolean()) {
+      throw SpinecutException.invalid("BAD_REQUEST", "dryRun is true or false");
+    }
+    boolean isDryRun = body.path("dryRun").asBoolean();
+    var update = new Updating(text, Requests.queryParameters(body), isDryRun);
+    return request(
+        context, caller, Json.object().put("document", context.pathParam("name")), update);
+  }
+
   private Derivations.Request request(
-      Context context, Caller caller, JsonNode body, Derivation derivation) {
+      Context context, Caller caller, JsonNode body, Recipe recipe) {
     Requests.allowOnly(context, "wait");
     String key = context.header("Idempotency-Key");
     var request =
@@ -79,7 +105,7 @@ public final class DerivationRoutes {
             QueryRoutes.document(body, caller),
             Requests.versionOrLatest(context, body),
             QueryRoutes.asOf(body),
-            derivation,
+            recipe,
             tickets.delivery(context),
             Guard.tokenCheck(context));
     Guard.audit(context, "document", request.document());
@@ -96,6 +122,12 @@ public final class DerivationRoutes {
   private void submit(Context context, Derivations.Request request) {
     switch (derivations.submit(request, QueryRoutes.waitOf(context))) {
       case Derivations.Running running -> Json.reply(context, 202, json(running));
+      case Derivations.Counted counted -> {
+        ObjectNode json =
+            Json.put(counted.changes(), Json.object().put("document", request.document()));
+        counted.hints().forEach(json.putArray("hints")::add);
+        Json.reply(context, 200, json);
+      }
       case Derivations.Saved saved -> {
         Guard.audit(context, "version", saved.version().getNumber());
         ObjectNode json = Json.of(saved.version());

@@ -51,16 +51,20 @@ final class Json {
             .put("chunks", info.chunks())
             .put("sourceBytes", info.sourceBytes())
             .put("storedBytes", info.storedBytes());
-    if (info.origin().orElse(null) instanceof Origin origin) {
-      json.put("sourceVersion", origin.getSourceVersion()).put("rows", origin.getRows());
-      if (origin.hasOrphans()) {
-        json.put("orphans", origin.getOrphans());
-      }
-    }
+    info.origin().ifPresent(origin -> put(origin, json));
     if (info.skipped().count() > 0) {
       json.set(SkippedJson.MEMBER, MAPPER.valueToTree(SkippedJson.write(info.skipped())));
     }
     return json;
+  }
+
+  static ObjectNode put(Origin origin, ObjectNode json) {
+    json.put("sourceVersion", origin.getSourceVersion());
+    if (origin.hasDeleted()) {
+      return json.put("deleted", origin.getDeleted()).put("replaced", origin.getReplaced());
+    }
+    json.put("rows", origin.getRows());
+    return origin.hasOrphans() ? json.put("orphans", origin.getOrphans()) : json;
   }
 
   static String word(Enum<?> constant) {

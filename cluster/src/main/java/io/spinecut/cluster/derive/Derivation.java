@@ -15,7 +15,7 @@ import io.spinecut.tree.DocumentName;
 import java.util.List;
 
 /** A way to make a document from another. */
-public interface Derivation {
+public non-sealed interface Derivation extends Recipe {
   /** The versions that are read. */
   interface Source {
     /** Of the document that the query is sent to. */
@@ -58,11 +58,13 @@ public interface Derivation {
   /** What it has found, and advice for the user. */
   record Outcome(Origin.Builder origin, List<String> hints) {}
 
-  /** Tells it from every derivation that could give another document. */
-  List<Object> identity();
-
   /** What it reads. */
   Query query();
+
+  @Override
+  default List<Query> queries() {
+    return List.of(query());
+  }
 
   /** Has the crew draft the new document. */
   Outcome draft(Source source, Crew crew);

@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.QueryVersions;
+import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.ingest.Assembly;
 import io.spinecut.cluster.ingest.Delivery;
 import io.spinecut.cluster.ingest.Uploads;
@@ -18,7 +19,9 @@ import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.formats.source.SourceDigest;
+import io.spinecut.query.Query;
 import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
@@ -49,6 +52,7 @@ import org.jspecify.annotations.Nullable;
 public final class Derivations implements AutoCloseable {
   private static final int MOST_RUNNING = 8;
   private static final int MOST_OF_ONE_USER = 4;
+  private static final int UPDATE_TRIES = 3;
   private static final Duration RENEWAL = Duration.ofSeconds(2);
 
   /**
@@ -66,12 +70,18 @@ public final class Derivations implements AutoCloseable {
       String source,
       long version,
       OptionalLong asOf,
-      Derivation derivation,
+      Recipe recipe,
       Delivery delivery,
       Runnable tokenCheck) {
     boolean readsItsTarget() {
       return source.equals(document)
-          || derivation.query().documentNames().stream().anyMatch(it -> it.matches(document));
+          || recipe.queries().stream()
+              .flatMap(it -> it.documentNames().stream())
+              .anyMatch(it -> it.matches(document));
+    }
+
+    boolean isDryRun() {
+      return recipe instanceof Updating update && update.isDryRun();
     }
   }
 
@@ -89,11 +99,18 @@ public final class Derivations implements AutoCloseable {
 
   public record Saved(Version version, List<String> hints) implements State {}
 
+  /** What a dry run has found. */
+  public record Counted(Origin changes, List<String> hints) implements State {}
+
   private record Name(
       String user, String document, String key, OptionalLong ifMatch, String recipe) {}
 
   private record Job(
-      Name name, Assembly assembly, WorkerCrew crew, CompletableFuture<List<String>> hints) {}
+      Name name,
+      boolean isDryRun,
+      Assembly assembly,
+      WorkerCrew crew,
+      CompletableFuture<Derivation.Outcome> outcome) {}
 
   private final Catalog catalog;
   private final Uploads uploads;
@@ -197,7 +214,7 @@ public final class Derivations implements AutoCloseable {
     Object version =
         request.asOf().isPresent() ? "as of " + request.asOf().getAsLong() : request.version();
     MessageDigest digest = SourceDigest.sha256();
-    Stream.concat(Stream.of(request.source(), version), request.derivation().identity().stream())
+    Stream.concat(Stream.of(request.source(), version), request.recipe().identity().stream())
         .map(Object::toString)
         .forEach(part -> digest.update((part.length() + ":" + part).getBytes(UTF_8)));
     return HexFormat.of().formatHex(digest.digest());
@@ -234,6 +251,7 @@ public final class Derivations implements AutoCloseable {
     Job job =
         new Job(
             name,
+            request.isDryRun(),
             assembly,
             new WorkerCrew(assembly, results, channels, request.user()),
             new CompletableFuture<>());
@@ -244,16 +262,34 @@ public final class Derivations implements AutoCloseable {
 
   private void run(Request request, Job job) {
     try (var _ = new Chore("derivation-lease", RENEWAL, RENEWAL, job.assembly::renew)) {
-      Supplier<List<String>> work = () -> Heap.within(() -> make(request, job));
-      List<String> hints =
+      Derivation.Outcome outcome =
           job.assembly
-              .attempt(() -> request.readsItsTarget() ? job.assembly.inTurn(work) : work.get())
-              .orElse(List.of());
+              .attempt(() -> work(request, job))
+              .orElseGet(() -> new Derivation.Outcome(Origin.newBuilder(), List.of()));
       end(job);
-      job.hints.complete(hints);
+      job.outcome.complete(outcome);
     } catch (RuntimeException | Error e) {
       end(job);
-      job.hints.completeExceptionally(e);
+      job.outcome.completeExceptionally(e);
+    }
+  }
+
+  /** An update starts over if another version comes first. */
+  private Derivation.Outcome work(Request request, Job job) {
+    Supplier<Derivation.Outcome> work = () -> Heap.within(() -> make(request, job));
+    for (int tries = 1; ; tries++) {
+      try {
+        return request.readsItsTarget() && !job.isDryRun ? job.assembly.inTurn(work) : work.get();
+      } catch (SpinecutException e) {
+        if (!(request.recipe() instanceof Updating) || !e.code().equals("BASE_CHANGED")) {
+          throw e;
+        }
+        if (tries == UPDATE_TRIES) {
+          throw Refusals.conflict(
+              "VERSION_MISMATCH",
+              "Other versions kept coming first, so nothing is changed. Update fewer nodes at a time, or pause the appends.");
+        }
+      }
     }
   }
 
@@ -262,7 +298,7 @@ public final class Derivations implements AutoCloseable {
     ended.put(job.assembly.id(), job);
   }
 
-  private List<String> make(Request request, Job job) {
+  private Derivation.Outcome make(Request request, Job job) {
     QueryEntry.Builder asked =
         QueryEntry.newBuilder()
             .setUser(request.user())
@@ -270,33 +306,54 @@ public final class Derivations implements AutoCloseable {
             .setRequestedVersion(request.version())
             .setVisible(request.visible());
     request.asOf().ifPresent(asked::setAsOf);
-    QueryVersions versions =
-        NamedDocuments.hold(
-            catalog, NamedDocuments.addTo(asked.build(), request.derivation().query()));
+    QueryEntry named = asked.build();
+    for (Query query : request.recipe().queries()) {
+      named = NamedDocuments.addTo(named, query);
+    }
+    QueryVersions versions = NamedDocuments.hold(catalog, named);
     return job.assembly.reading(versions.all(), () -> make(request, job, versions));
   }
 
-  private List<String> make(Request request, Job job, QueryVersions versions) {
-    job.assembly.follow(versions.all());
+  private Derivation.Outcome make(Request request, Job job, QueryVersions versions) {
     StoredSource.Runner runner =
         (read, query, page) ->
             queries.answerUnrecorded(request.user(), read, query, page, job.assembly::isStopped);
+    return switch (request.recipe()) {
+      case Derivation derivation -> derive(derivation, job, versions, runner);
+      case Updating update -> {
+        Runnable letGo = uploads.exports().keepHeld(versions.all());
+        try {
+          yield update.run(versions, runner, job.crew, job.assembly.revising(versions.own()));
+        } finally {
+          letGo.run();
+        }
+      }
+    };
+  }
+
+  private Derivation.Outcome derive(
+      Derivation derivation, Job job, QueryVersions versions, StoredSource.Runner runner) {
+    job.assembly.follow(versions.all());
     CsvColumns durations = job.assembly.durationsOf(versions.all());
     Derivation.Outcome outcome;
     try (var source = new StoredSource(versions, uploads.exports(), job.crew, runner)) {
-      outcome = request.derivation().draft(source, job.crew);
+      outcome = derivation.draft(source, job.crew);
     }
     job.crew.begin("sealing", 0);
     job.assembly.commit(
         outcome.origin().setSourceVersion(versions.own().getNumber()).build(), durations);
-    return outcome.hints();
+    return outcome;
   }
 
   private State await(Job job, long nanos) {
     try {
-      List<String> hints = job.hints.get(nanos, TimeUnit.NANOSECONDS);
+      Derivation.Outcome outcome = job.outcome.get(nanos, TimeUnit.NANOSECONDS);
+      if (job.isDryRun) {
+        job.assembly.abort();
+        return new Counted(outcome.origin().build(), outcome.hints());
+      }
       ended.asMap().remove(job.assembly.id(), job);
-      return new Saved(job.assembly.version(), hints);
+      return new Saved(job.assembly.version(), outcome.hints());
     } catch (TimeoutException e) {
       return new Running(job.assembly.id(), job.crew.progress());
     } catch (ExecutionException e) {

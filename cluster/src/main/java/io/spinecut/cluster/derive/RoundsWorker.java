@@ -21,6 +21,7 @@ import io.spinecut.results.store.KeyRange;
 import io.spinecut.results.store.Merge;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.memory.Heap;
+import io.spinecut.tree.splice.Edits;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -68,6 +69,11 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
     Shelf.Opener shelves =
         own -> opener.open(ByteString.copyFrom(own).concat(shared).toByteArray());
     long bytes = task.getInputsList().stream().mapToLong(Input::getBytes).sum();
+    if (task.hasEdit()) {
+      return memory.within(
+          GROWTH * bytes + IngestEndpoint.bytesFor(task.getEdit()),
+          () -> Heap.within(() -> edit(task, shelves)));
+    }
     return memory.within(GROWTH * bytes, () -> Heap.within(() -> perform(task, shelves)));
   }
 
@@ -93,6 +99,12 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
     KeyRange rows = SortedRows.fetchRange(task.getInputs(0), shelves);
     return compute(
         () -> Projecting.spell(task.getProject(), task.getDrafting(), rows, compute::giveWay));
+  }
+
+  private Report edit(Task task, Shelf.Opener shelves) {
+    List<Inlet> inputs = task.getInputsList().stream().map(it -> Inlet.fetch(it, shelves)).toList();
+    List<Edits> edits = compute(() -> inputs.stream().map(EditRecords::read).toList());
+    return Report.newBuilder().setDraft(ingest.update(task.getEdit(), edits)).build();
   }
 
   private Report scatter(Task task, Shelf.Opener shelves) {

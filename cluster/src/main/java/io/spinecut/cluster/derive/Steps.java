@@ -21,6 +21,7 @@ final class Steps {
     Findings findings = Findings.getDefaultInstance();
     switch (task.getStepCase()) {
       case FORWARD -> out.get(0).forward(in.get(0));
+      case ROUTE -> EditRecords.route(task.getRoute(), in.get(0), out.get(0));
       case SURVEY ->
           findings = Families.survey(task.getSurvey(), in.get(0), out.get(0), out.get(1));
       case MATCH -> findings = Families.match(task.getMatch(), in.get(0), out.get(0));

@@ -108,7 +108,7 @@ final class WorkerCrew implements Crew {
     return IntStream.range(0, count).mapToObj(findings::get).toList();
   }
 
-  private Report perform(Task.Builder task, Member worker) {
+  Report perform(Task.Builder task, Member worker) {
     ByteString shared = results.sharedAddress();
     task.setSharedAddressId(addressIds.get(shared, _ -> ThreadLocalRandom.current().nextLong()));
     Report report = call(task.build(), worker);

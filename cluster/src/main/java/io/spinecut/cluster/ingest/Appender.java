@@ -170,6 +170,11 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
           "WRONG_FORMAT",
           "a source in %s can't be appended to a document in %s".formatted(format, stored));
     }
+    requireShareable(services, base);
+  }
+
+  /** Throws, for now, unless a new version may name the chunks of this one. */
+  static void requireShareable(Services services, Version base) {
     Placement placement = services.peers().view().placement(base);
     if (placement.getChunkFormat() < Backlog.OLDEST_DIRECT_FORMAT) {
       throw SpinecutException.unavailable(

@@ -239,6 +239,18 @@ public final class Assembly {
         finisher.commit(finisher.sealAll().with(durations), SkippedLines.NONE, Optional.empty());
   }
 
+  /**
+   * In place of drafts and their {@link #commit}, for an update of its document's latest version.
+   */
+  public Revising revising(Version base) {
+    return new Revising(services, manifests, upload, this::requireWanted, base);
+  }
+
+  /** Gives it up, with nothing stored. */
+  public void abort() {
+    upload.abort();
+  }
+
   /** The columns that are known to hold seconds in each of some versions that has their name. */
   public CsvColumns durationsOf(List<Version> sources) {
     List<Manifest> all = sources.stream().map(manifests::load).toList();

@@ -22,6 +22,7 @@ import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Origin;
+import io.spinecut.formats.Format;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.error.SpinecutException;
@@ -31,6 +32,7 @@ import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.spine.Run;
 import io.spinecut.tree.spine.SpinePlan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -103,6 +105,13 @@ final class Finisher {
     this(services, manifests, upload, chain, slices, OptionalInt.empty(), "", Optional.of(origin));
   }
 
+  /** For an update, which has no drafts. Its manifest goes to these disks, if they are sound. */
+  Finisher(
+      Services services, Manifests manifests, OpenUpload upload, Origin origin, List<Long> home) {
+    this(services, manifests, upload, new SliceChain(Format.XML), List.of(), origin);
+    piles.add(new Pile(0, new ArrayList<>(), new LinkedHashSet<>(home)));
+  }
+
   private Finisher(
       Services services,
       Manifests manifests,
@@ -136,7 +145,7 @@ final class Finisher {
   Version commit(Manifest manifest, SkippedLines skipped, Optional<VersionFiles> shared) {
     byte[] content = manifest.toBytes();
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
-    add(0, file, services.newFiles().store(draftDisks(0), holding(0), file, content));
+    add(0, file, services.newFiles().store(firstDisks(), holding(0), file, content));
     long baseBytes = manifest.sourceBytes() - chain.bytes();
     Version version =
         commit(
@@ -192,14 +201,30 @@ final class Finisher {
 
   /** Stores more chunks, which are numbered on from the sealed ones, and returns their reports. */
   List<ByteString> addChunks(List<NewFiles.Maker> makers) {
+    return addChunks(makers, Collections.nCopies(makers.size(), firstDisks()), makers.size());
+  }
+
+  /** The same, each for its own disks, and so many at once. */
+  List<ByteString> addChunks(List<NewFiles.Maker> makers, List<List<Long>> homes, int width) {
+    Map<Set<Long>, Integer> groups = new HashMap<>(Map.of(Set.copyOf(firstDisks()), 0));
+    int first = chunkGroups.size();
+    for (List<Long> home : homes) {
+      chunkGroups.add(groups.computeIfAbsent(Set.copyOf(home), _ -> piles.size()));
+      if (chunkGroups.getLast() == piles.size()) {
+        piles.add(new Pile(piles.size(), new ArrayList<>(), new LinkedHashSet<>()));
+      }
+    }
     added =
         concurrency.map(
-            makers,
-            makers.size(),
-            maker -> services.newFiles().store(draftDisks(0), holding(0), maker));
-    for (NewFiles.Stored chunk : added) {
-      chunkGroups.add(0);
-      add(0, FileName.parse(chunk.product().getFile()), chunk);
+            IntStream.range(0, makers.size()).boxed().toList(),
+            width,
+            at ->
+                services
+                    .newFiles()
+                    .store(homes.get(at), holding(chunkGroups.get(first + at)), makers.get(at)));
+    for (int at = 0; at < added.size(); at++) {
+      NewFiles.Stored chunk = added.get(at);
+      add(chunkGroups.get(first + at), FileName.parse(chunk.product().getFile()), chunk);
     }
     return added.stream().map(chunk -> chunk.product().getReport()).toList();
   }
@@ -347,7 +372,7 @@ final class Finisher {
             .confirm(List.copyOf(pile.holders), holding(pile.index), pile.files, List.of());
     pile.holders.addAll(Roster.disks(holders));
     Group group = Groups.of(holders, pile.files, 0);
-    if (upload.under().isEmpty()) {
+    if (upload.under().isEmpty() && !slices.isEmpty()) {
       return group;
     }
     if (holders.stream().anyMatch(it -> hasOthers(it, pile))) {
@@ -357,7 +382,7 @@ final class Finisher {
     return group.toBuilder().setGeneration(SPARE_FOLDERS).build();
   }
 
-  /** An append's try on another base leaves files, and a folder with those counts as no copy. */
+  /** A try on another base leaves files, and a folder with those counts as no copy. */
   private boolean hasOthers(Member holder, Pile pile) {
     try {
       List<FileName> found = services.peers().storage(holder).list(holding(pile.index));
@@ -379,6 +404,10 @@ final class Finisher {
                 pile.files,
                 services.roster().sources(pile.holders, holding(pile.index)));
     return Groups.of(holders, pile.files, since);
+  }
+
+  private List<Long> firstDisks() {
+    return slices.isEmpty() ? List.copyOf(piles.getFirst().holders) : draftDisks(0);
   }
 
   private List<Long> draftDisks(int chunk) {

@@ -191,17 +191,17 @@ public final class IngestEndpoint implements BindableService {
     Replies.unary(reply, () -> within(0, () -> worker.probe(request)));
   }
 
-  /** Its drafts are on the heap, and are copied once. */
   private void rewrite(RewriteRequest request, StreamObserver<Product> reply) {
-    Replies.unary(
-        reply,
-        () -> {
-          long read =
-              request.getInputsList().stream()
-                  .mapToLong(it -> FileName.parse(it.getFile()).length())
-                  .sum();
-          return within(WORKING_BYTES + 3 * read, () -> worker.rewrite(request));
-        });
+    Replies.unary(reply, () -> within(bytesFor(request), () -> worker.rewrite(request)));
+  }
+
+  /** A rewrite's drafts are on the heap, and are copied once. */
+  public static long bytesFor(RewriteRequest request) {
+    long read =
+        request.getInputsList().stream()
+            .mapToLong(it -> FileName.parse(it.getFile()).length())
+            .sum();
+    return WORKING_BYTES + 3 * read;
   }
 
   /** Does work that needs so many bytes, once they are free. */

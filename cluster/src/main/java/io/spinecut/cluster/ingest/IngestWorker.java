@@ -35,10 +35,12 @@ import io.spinecut.tree.memory.Heap;
 import io.spinecut.tree.spine.ChunkPlan;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.spine.Run;
+import io.spinecut.tree.splice.Edits;
 import io.spinecut.tree.splice.Probe;
 import io.spinecut.tree.splice.Rewrite;
 import io.spinecut.tree.splice.Site;
 import io.spinecut.tree.splice.Survey;
+import io.spinecut.tree.splice.UpdateTask;
 import io.spinecut.tree.write.ChunkConverter;
 import io.spinecut.tree.write.Draft;
 import java.io.OutputStream;
@@ -220,6 +222,29 @@ public final class IngestWorker {
             check(rewrite, byNumber, target.getHolding(), product);
           }
           return product;
+        });
+  }
+
+  /** Runs an {@link UpdateTask}, given the edits of each of its inputs. */
+  public Product update(RewriteRequest request, List<Edits> edits) {
+    UpdateTask task = UpdateTask.fromBytes(request.getPlan().toByteArray());
+    List<Integer> inputs = task.inputs();
+    return reading(
+        request.getInputsList(),
+        request.getTarget(),
+        new ArrayList<>(),
+        chunks -> {
+          Function<OutputStream, byte[]> writer =
+              out ->
+                  task.run(
+                      chunk -> chunks.get(inputs.indexOf(chunk)),
+                      chunk -> edits.get(inputs.indexOf(chunk)),
+                      tiles,
+                      out,
+                      compute::giveWay);
+          return request.hasNumber()
+              ? writeChunk(request.getTarget(), request.getNumber(), writer)
+              : reportOf(() -> writer.apply(OutputStream.nullOutputStream()));
         });
   }
 
