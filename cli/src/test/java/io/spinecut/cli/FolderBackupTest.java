@@ -94,7 +94,7 @@ final class FolderBackupTest extends BackupCases {
     assertRefused("ROLE_TOO_WEAK", "s3://", () -> target.restoreDocument("log", null));
   }
 
-  /** The file is a backup of a.xml, an append to it, and the removal of the first version. */
+  /** The stored backup has a document that was appended to, and whose first version was removed. */
   @Test
   void aBackupOfFormat1IsRestoredAndOneOfALaterFormatIsRefused() throws IOException {
     try (InputStream stored = getClass().getResourceAsStream("/stored/backup-1.zip");
