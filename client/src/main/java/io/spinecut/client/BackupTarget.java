@@ -105,7 +105,8 @@ public final class BackupTarget {
             folder.take(step).<Object>map(Base64.getEncoder()::encodeToString).orElse(false));
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException(
+          new IOException("the folder " + target + " can't be used: " + e, e));
     }
     return answers;
   }
