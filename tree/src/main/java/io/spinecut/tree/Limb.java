@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,22 @@ public interface Limb {
   static boolean fits(long number, long factor) {
     long product = Math.abs(number) * factor;
     return Math.multiplyHigh(Math.abs(number), factor) == 0 && product >= 0 && product < LIMIT;
+  }
+
+  /** A limb in front that no more than one number in so many holds is the outliers'. */
+  int FEW_HOLDERS = 16;
+
+  /** How many of a column's first limbs only its few largest numbers hold. */
+  static int outlying(List<? extends Limb> limbs) {
+    int most = 0;
+    for (Limb limb : limbs) {
+      most = Math.max(most, limb.count());
+    }
+    int outlying = 0;
+    while (outlying < limbs.size() && limbs.get(outlying).count() < most / FEW_HOLDERS) {
+      outlying++;
+    }
+    return outlying;
   }
 
   /** A holder's number is {@code unscaled / 10^scale()}. It may be negative. */
@@ -59,6 +76,14 @@ public interface Limb {
    * cheaper than longs, it writes nothing and returns false.
    */
   default boolean unscaledPacked(int[] into, long[] written) {
+    return false;
+  }
+
+  /**
+   * Writes the numbers of a few holders one after another. If that is no cheaper than unpacking
+   * all, it returns false.
+   */
+  default boolean unscaledOn(long[] rows, long[] into) {
     return false;
   }
 

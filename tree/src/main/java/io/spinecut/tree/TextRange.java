@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import io.spinecut.tree.bits.Bytes;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -17,11 +18,18 @@ public final class TextRange implements WordTest {
   private final byte[] low;
   private final byte[] high;
   private final int shared;
+
+  // The bounds' first bytes, which settle most strings.
+  private final long lowStart;
+  private final long highStart;
+
   private final List<Needle> words;
 
   private TextRange(byte[] low, byte[] high) {
     this.low = low;
     this.high = high;
+    lowStart = firstBytes(Arrays.copyOf(low, Long.BYTES), 0, low.length);
+    highStart = firstBytes(Arrays.copyOf(high, Long.BYTES), 0, high.length);
     int differs = Arrays.mismatch(low, high);
     shared = differs < 0 ? low.length : differs;
     words = shared == 0 ? List.of() : List.of(new Needle(new Slice().set(low, 0, shared)));
@@ -97,15 +105,28 @@ public final class TextRange implements WordTest {
 
   @Override
   public boolean test(Slice text) {
-    return isOneString()
-        ? text.length() == low.length && compare(text, low) == 0
-        : !follows(text) && !precedes(text);
+    if (isOneString()) {
+      return text.length() == low.length && compare(text, low) == 0;
+    }
+    if (text.start() + Long.BYTES <= text.bytes().length) {
+      long start = firstBytes(text.bytes(), text.start(), text.length());
+      if (start != lowStart && start != highStart) {
+        return start > lowStart && start < highStart;
+      }
+    }
+    return !follows(text) && !precedes(text);
   }
 
   /** The prefix that the strings share. */
   @Override
   public List<Needle> words() {
     return words;
+  }
+
+  /** Up to eight bytes, padded with zeros, as a number that never falls as the string rises. */
+  private static long firstBytes(byte[] bytes, int start, int length) {
+    long kept = length >= Long.BYTES ? -1 : ~(-1L >>> Byte.SIZE * length);
+    return Long.reverseBytes(Bytes.getLong(bytes, start)) & kept ^ Long.MIN_VALUE;
   }
 
   private static int compare(Slice text, byte[] bound) {

@@ -19,6 +19,7 @@ import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.query.ReadAhead;
 import io.spinecut.query.TaskRunner;
+import io.spinecut.query.engine.Cutoffs;
 import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.exchange.LostInput;
 import io.spinecut.query.exchange.RunStore;
@@ -69,7 +70,7 @@ final class Worker {
     Practice practice =
         new Practice(
             new ReadingAhead(
-                engine(store, practising, parts.add(new TaskProcess())),
+                new StoreEngine(store, practising, parts.add(new TaskProcess())),
                 store,
                 new ReadAhead(practising)));
     if (config.warmup()) {
@@ -81,7 +82,7 @@ final class Worker {
         parts.add(
             new TaskService(
                 new ReadingAhead(
-                    faults.apply(engine(store, runner, parts.add(new TaskProcess()))),
+                    faults.apply(new StoreEngine(store, runner, parts.add(new TaskProcess()))),
                     store,
                     new ReadAhead(runner)),
                 runner::merge,
@@ -118,19 +119,37 @@ final class Worker {
     return new Started(runner, tasks);
   }
 
-  private static TaskService.Engine engine(
-      WorkerStore store, TaskRunner runner, TaskProcess apart) {
-    return (upload, task, shared, cancelled) -> {
+  private record StoreEngine(WorkerStore store, TaskRunner runner, TaskProcess apart)
+      implements TaskService.Engine {
+    @Override
+    public byte[] run(
+        String upload, TaskRequest.Task task, byte[] shared, BooleanSupplier cancelled) {
+      return begin(upload, List.of(task), shared, cancelled).run(0);
+    }
+
+    @Override
+    public TaskService.Call begin(
+        String upload, List<TaskRequest.Task> tasks, byte[] shared, BooleanSupplier cancelled) {
       if (upload.equals(Reducers.NO_UPLOAD)) {
-        return reduce(runner, task, shared, cancelled);
+        return task -> reduce(runner, tasks.get(task), shared, cancelled);
       }
+      Cutoffs cutoffs = new Cutoffs();
+      return task -> scan(upload, tasks.get(task), shared, cutoffs, cancelled);
+    }
+
+    private byte[] scan(
+        String upload,
+        TaskRequest.Task task,
+        byte[] shared,
+        Cutoffs cutoffs,
+        BooleanSupplier cancelled) {
       try (OpenChunk copy = open(store, upload, task)) {
         Heap.expect(task.getInput().size());
         byte[] input = task.getInput().toByteArray();
         return WorkerStore.readMapping(() ->
             task.getSuspect()
                 ? apart.run(shared, copy.bytes(), input)
-                : runner.run(shared, task.getChunk(), copy.chunk(), input, cancelled));
+                : runner.run(shared, cutoffs, task.getChunk(), copy.chunk(), input, cancelled));
       } catch (SpinecutException e) {
         if (e.kind() == SpinecutException.Kind.CORRUPT) {
           // The check reads the whole file, and the task must not wait for it.
@@ -140,7 +159,7 @@ final class Worker {
         }
         throw e;
       }
-    };
+    }
   }
 
   /** A process apart could fetch nothing, so a task that may have ended workers isn't run. */

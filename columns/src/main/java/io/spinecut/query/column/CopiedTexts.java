@@ -33,13 +33,15 @@ public final class CopiedTexts {
 
   /** Null if there are no rows, or their strings are too long. */
   public static @Nullable CopiedTexts of(Texts texts, long[] rows) {
+    return texts.scratch.isEmpty(rows) ? null : of(texts, rows, texts.coded(rows));
+  }
+
+  /** The same for one row or more, given their {@linkplain Texts#coded codes}. */
+  public static @Nullable CopiedTexts of(Texts texts, long[] rows, @Nullable Coded coded) {
     Scratch scratch = texts.scratch;
     int count = scratch.count(rows);
-    if (count == 0) {
-      return null;
-    }
     Copier copier = new Copier(scratch, count);
-    if (!(texts.coded(rows) instanceof Coded coded)) {
+    if (coded == null) {
       texts.list(rows, copier);
       return copier.isFull
           ? null

@@ -22,8 +22,10 @@ final class LimbScans {
     Scratch scratch = numbers.scratch;
     BigDecimal[] rests = {outside, inside};
     List<Narrow> scanned = new ArrayList<>();
-    long room = Limbs.TERM_LIMIT / 2 / (axis == Axis.PARENT ? 1 : shape.rows());
-    for (Narrow term : Limbs.of(numbers).within(room).terms()) {
+    long room = Limbs.TERM_LIMIT / 2;
+    Limbs limbs = Limbs.of(numbers);
+    for (Narrow term :
+        (axis == Axis.PARENT ? limbs.within(room) : limbs.withMassWithin(room)).terms()) {
       long outer = takeShare(rests, 0, term.scale());
       long inner = takeShare(rests, 1, term.scale());
       long bound =

@@ -3,6 +3,7 @@ package io.spinecut.query.column;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Limb;
 import io.spinecut.tree.Numeral;
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,27 +33,20 @@ public final class Limbs extends Numbers {
   /** Terms can be split down to this bound. */
   static final long SMALLEST_BOUND = 1L << 16;
 
-  /** A limb in front that no more than one number in so many holds is the outliers'. */
-  private static final int FEW = 16;
-
   private static final int DIGITS = 9;
   private static final BigInteger BASE = BigInteger.TEN.pow(DIGITS);
-  private static final Comparator<Narrow> BY_SCALE = Comparator.comparingInt(Narrow::scale);
+  private static final Comparator<Narrow> BY_SCALE =
+      Comparator.comparingInt(Narrow::scale).thenComparing(term -> !term.isOutlying());
 
   /** By ascending scale. Each is valid on at least the rows that the sum is. */
   private final List<Narrow> terms;
 
-  /** Some of the terms, which few rows hold. */
-  private final List<Narrow> outlying;
+  /** The terms as single numbers are read from them. */
+  private @Nullable List<Narrow> onValidRows;
 
   private Limbs(
-      Scratch scratch,
-      long[] valid,
-      List<Narrow> terms,
-      List<Narrow> outlying,
-      Estimates.@Nullable Source estimates) {
+      Scratch scratch, long[] valid, List<Narrow> terms, Estimates.@Nullable Source estimates) {
     super(scratch, valid, estimates);
-    this.outlying = outlying;
     this.terms = terms;
   }
 
@@ -60,7 +55,7 @@ public final class Limbs extends Numbers {
     List<Narrow> sorted = new ArrayList<>(terms);
     sorted.removeIf(term -> term.bound() == 0);
     sorted.sort(BY_SCALE);
-    return new Limbs(scratch, valid, sorted, List.of(), null);
+    return new Limbs(scratch, valid, sorted, null);
   }
 
   /** The same with those of one scale added up, and as a narrow column if one is left. */
@@ -71,6 +66,7 @@ public final class Limbs extends Numbers {
       if (last != null
           && last.scale() == term.scale()
           && last.isConstant() == term.isConstant()
+          && last.isOutlying() == term.isOutlying()
           && last.bound() + term.bound() < TERM_LIMIT) {
         merged.set(
             merged.size() - 1,
@@ -94,39 +90,37 @@ public final class Limbs extends Numbers {
           : sum(scratch, numeric, List.of(only));
     }
     List<Narrow> terms = new ArrayList<>();
-    for (Limb limb : limbs) {
+    for (int at = 0, outlying = Limb.outlying(limbs); at < limbs.size(); at++) {
+      Limb limb = limbs.get(at);
+      Supplier<long[]> holders =
+          () -> {
+            long[] mask = scratch.mask();
+            limb.holders(mask);
+            return mask;
+          };
       terms.add(
-          Narrow.stored(
-              scratch,
-              numeric,
-              limb,
-              () -> {
-                long[] holders = scratch.mask();
-                limb.holders(holders);
-                return holders;
-              }));
+          at < outlying
+              ? Narrow.outlying(scratch, numeric, limb, holders)
+              : Narrow.stored(scratch, numeric, limb, holders));
     }
-    int count = scratch.count(numeric);
-    int outlying = 0;
-    while (outlying < limbs.size() && limbs.get(outlying).count() < count / FEW) {
-      outlying++;
-    }
-    return new Limbs(
-        scratch,
-        numeric,
-        of(scratch, numeric, terms).terms,
-        terms.subList(0, outlying % limbs.size()),
-        null);
+    return of(scratch, numeric, terms);
   }
 
-  /** The outliers and the other rows, which lack the outliers' terms, unless there are none. */
-  List<Limbs> apart() {
+  /**
+   * The outliers and the other rows, which lack the outliers' terms. Neither part is listed if it
+   * has no row.
+   */
+  public List<Limbs> apart() {
     long[] odd = scratch.none();
-    for (Narrow term : outlying) {
-      odd = scratch.or(odd, term.nonZero());
+    List<Narrow> others = new ArrayList<>();
+    for (Narrow term : terms()) {
+      if (term.isOutlying()) {
+        odd = scratch.or(odd, term.nonZero());
+      } else {
+        others.add(term);
+      }
     }
-    List<Narrow> others = terms.stream().filter(term -> !outlying.contains(term)).toList();
-    return (outlying.isEmpty()
+    return (others.size() == terms.size()
             ? Stream.of(this)
             : Stream.of(where(odd), of(scratch, scratch.andNot(valid, odd), others)))
         .filter(some -> !scratch.isEmpty(some.valid))
@@ -245,6 +239,19 @@ public final class Limbs extends Numbers {
     return of(scratch, valid, small);
   }
 
+  /** The same in terms whose valid numbers add up, in magnitude, to no more than so much. */
+  Limbs withMassWithin(long most) {
+    List<Narrow> small = new ArrayList<>();
+    for (Narrow term : terms()) {
+      if (term.mass() <= most) {
+        small.add(term);
+      } else {
+        term.split(most / scratch.count(term.withoutZeros().valid), small);
+      }
+    }
+    return of(scratch, valid, small);
+  }
+
   /**
    * Narrow numbers that differ from these by multiples of a modulus, if these are whole and fit.
    */
@@ -284,7 +291,7 @@ public final class Limbs extends Numbers {
   }
 
   Limbs estimatedBy(Estimates.Source given) {
-    return new Limbs(scratch, valid, terms, outlying, given);
+    return new Limbs(scratch, valid, terms, given);
   }
 
   @Override
@@ -315,9 +322,14 @@ public final class Limbs extends Numbers {
 
   @Override
   public BigDecimal get(int row) {
+    if (onValidRows == null) {
+      onValidRows = map(Narrow::withoutZeros);
+    }
     BigDecimal sum = BigDecimal.ZERO;
-    for (Narrow term : terms) {
-      sum = plus(sum, term.unscaled(row), term.scale());
+    for (Narrow term : onValidRows) {
+      if (!term.isOutlying() || Bits.get(term.valid, row)) {
+        sum = plus(sum, term.unscaled(row), term.scale());
+      }
     }
     Heap.expect(NumberMath.footprint(sum));
     return sum;
@@ -338,6 +350,6 @@ public final class Limbs extends Numbers {
 
   @Override
   public Limbs where(long[] rows) {
-    return new Limbs(scratch, scratch.and(valid, rows), terms, outlying, estimates);
+    return new Limbs(scratch, scratch.and(valid, rows), terms, estimates);
   }
 }

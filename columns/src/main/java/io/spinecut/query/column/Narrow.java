@@ -1,5 +1,7 @@
 package io.spinecut.query.column;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.LimbLanes;
 import io.spinecut.query.kernel.Scratch;
@@ -32,11 +34,18 @@ public final class Narrow extends Numbers {
   /** What {@link #unscale} gives for a number that is out of range. */
   public static final long TOO_LARGE = Long.MIN_VALUE;
 
+  /** So many numbers are looked up where they are packed, before all are put on their rows. */
+  private static final int MAX_LONE_READS = 24;
+
   private final int scale;
   private final Store store;
   private long bound;
 
   private @Nullable Integers byRow;
+
+  // The selection from which single numbers are read, and how many have been.
+  private @Nullable Selection packing;
+  private int loneReads;
 
   Narrow(Scratch scratch, long[] valid, int scale, long bound, Store store) {
     super(scratch, valid, null);
@@ -106,6 +115,9 @@ public final class Narrow extends Numbers {
   Narrow orZero() {
     Store padded = Store.deferred(scratch, this::needed, rows -> filled(rows, 0, scratch.all()));
     padded.zeroOutside(this::nonZero);
+    if (isOutlying()) {
+      padded.markOutlying();
+    }
     padded.mass = store.mass;
     padded.uniform = store.isConstant ? Long.valueOf(store.constant) : null;
     padded.reacher = this::reach;
@@ -139,18 +151,49 @@ public final class Narrow extends Numbers {
     return nonZero == null ? valid : scratch.and(valid, nonZero);
   }
 
+  /** Whether these are a term that only a column's few outliers have. */
+  boolean isOutlying() {
+    return store.isOutlying();
+  }
+
+  /** For a sum: the same, perhaps without some rows that have 0. */
+  Narrow withoutZeros() {
+    return isOutlying() ? validOn(nonZero()) : this;
+  }
+
+  /** Notes of derived numbers that they are 0 wherever both of two others are. */
+  private Narrow outlyingIfBoth(Narrow left, Narrow right) {
+    if (left.isOutlying() && right.isOutlying()) {
+      store.outlyingOn(() -> scratch.or(left.outliers(), right.outliers()));
+    }
+    return this;
+  }
+
+  /** The same if they are 0 wherever one is. */
+  private Narrow outlyingIf(Narrow operand) {
+    return outlyingIfBoth(operand, operand);
+  }
+
+  private long[] outliers() {
+    return requireNonNull(store.nonZero());
+  }
+
   /** {@code this + sign * other}, valid where this is. The caller knows that it fits. */
   Narrow plus(int sign, Narrow other) {
     long most = bound + other.bound;
     Narrow sum =
         derived(
-            valid,
-            scale,
-            most,
-            this,
-            other,
-            rows -> values(rows).plus(sign, other.values(rows), most),
-            row -> alone(row) + sign * other.alone(row));
+                valid,
+                scale,
+                most,
+                this,
+                other,
+                rows -> values(rows).plus(sign, other.values(rows), most),
+                row -> alone(row) + sign * other.alone(row))
+            .outlyingIfBoth(this, other);
+    if (store.mass < LIMIT && other.store.mass < LIMIT) {
+      sum.store.mass = Math.min(LIMIT, store.mass + other.store.mass);
+    }
     if (sign > 0 && (store.addend == other.store || other.store.addend == store)) {
       return sum.reaching((store.addend == other.store ? store : other.store)::reach);
     }
@@ -178,14 +221,17 @@ public final class Narrow extends Numbers {
     }
     Narrow products =
         derived(
-            valid,
-            joint,
-            bound * other.bound,
-            this,
-            other,
-            rows -> values(rows).times(other.values(rows)),
-            row -> alone(row) * other.alone(row));
-    if (store.column instanceof Limb own && other.store.column instanceof Limb others) {
+                valid,
+                joint,
+                bound * other.bound,
+                this,
+                other,
+                rows -> values(rows).times(other.values(rows)),
+                row -> alone(row) * other.alone(row))
+            .outlyingIf(isOutlying() ? this : other);
+    if (!products.isOutlying()
+        && store.column instanceof Limb own
+        && other.store.column instanceof Limb others) {
       boolean isSmaller = bound < other.bound;
       products.store.summer =
           rows ->
@@ -211,14 +257,16 @@ public final class Narrow extends Numbers {
 
   /** Each unscaled number times a factor, plus the other's and an offset, modulo 2^64. */
   private Narrow combined(int newScale, long most, long factor, Narrow other, long offset) {
-    return derived(
-        valid,
-        newScale,
-        most,
-        this,
-        other,
-        rows -> values(rows).multiplyAdd(factor, other.values(rows), offset),
-        row -> alone(row) * factor + other.alone(row) + offset);
+    Narrow sums =
+        derived(
+            valid,
+            newScale,
+            most,
+            this,
+            other,
+            rows -> values(rows).multiplyAdd(factor, other.values(rows), offset),
+            row -> alone(row) * factor + other.alone(row) + offset);
+    return offset == 0 ? sums.outlyingIfBoth(this, other) : sums;
   }
 
   /** Adds to a list terms that add up to these numbers, with magnitudes of at most so much. */
@@ -238,19 +286,21 @@ public final class Narrow extends Numbers {
     long rest = LimbLanes.roughRemainder(known, unit);
     Narrow upper =
         derived(
-            valid,
-            scale - digits,
-            (known + rest) / unit,
-            this,
-            this,
-            rows -> {
-              long[] quotients =
-                  LimbLanes.roughQuotients(
-                      values(rows).longs(), known, unit, scratch.longs(), rows.count());
-              return Integers.of(scratch, quotients, rows.count());
-            },
-            row ->
-                LimbLanes.roughQuotients(new long[] {alone(row)}, known, unit, new long[1], 1)[0]);
+                valid,
+                scale - digits,
+                (known + rest) / unit,
+                this,
+                this,
+                rows -> {
+                  long[] quotients =
+                      LimbLanes.roughQuotients(
+                          values(rows).longs(), known, unit, scratch.longs(), rows.count());
+                  return Integers.of(scratch, quotients, rows.count());
+                },
+                row ->
+                    LimbLanes.roughQuotients(new long[] {alone(row)}, known, unit, new long[1], 1)[
+                        0])
+            .outlyingIf(this);
     upper.split(most, into);
     upper.combined(scale, rest, -unit, this, 0).split(most, into);
   }
@@ -331,6 +381,13 @@ public final class Narrow extends Numbers {
         scratch, numeric, column.scale(), bound, Store.stored(scratch, column, holders, bound));
   }
 
+  /** The same for a limb that few rows hold. */
+  static Narrow outlying(Scratch scratch, long[] numeric, Limb column, Supplier<long[]> holders) {
+    Narrow term = stored(scratch, numeric, column, holders);
+    term.store.markOutlying();
+    return term;
+  }
+
   /** The value times 10^scale, or {@link #TOO_LARGE}. The scale is at least the value's. */
   public static long unscale(BigDecimal value, int scale) {
     if (value.scale() == scale && value.precision() <= 18) {
@@ -391,7 +448,7 @@ public final class Narrow extends Numbers {
 
   /** The magnitudes of the valid unscaled numbers add up to no more than this. */
   long mass() {
-    return Math.min(store.mass, times(bound, scratch.count(valid)));
+    return Math.min(store.mass, times(bound, scratch.count(isOutlying() ? nonZero() : valid)));
   }
 
   /** Whether every valid row is known to have {@link #constantValue}. */
@@ -425,7 +482,14 @@ public final class Narrow extends Numbers {
   }
 
   public long unscaled(int row) {
-    return store.isConstant ? store.constant : byRow().get(row);
+    if (store.isConstant) {
+      return store.constant;
+    }
+    if (byRow != null || loneReads++ >= MAX_LONE_READS) {
+      return byRow().get(row);
+    }
+    packing = packing != null ? packing : selection();
+    return values(packing).get(packing.rank(row));
   }
 
   @Override
@@ -515,14 +579,16 @@ public final class Narrow extends Numbers {
     if (factor == 1 && offset == 0) {
       return new Narrow(scratch, valid, newScale, bound, store);
     }
-    return derived(
+    Narrow changed =
+        derived(
             valid,
             newScale,
             most,
             this,
             this,
             rows -> values(rows).affine(factor, offset, most),
-            row -> alone(row) * factor + offset)
+            row -> alone(row) * factor + offset);
+    return (offset == 0 ? changed.outlyingIf(this) : changed)
         .reaching(sign -> {
           long reach = reach(factor < 0 ? -sign : sign);
           return reach == LIMIT || times(bound, Math.abs(factor)) == LIMIT
@@ -557,8 +623,15 @@ public final class Narrow extends Numbers {
         Bits.or(into, scratch.andNot(valid, nonZero()), into, scratch.rows());
       }
     } else {
-      Selection rows = selection();
+      Narrow given = withoutZeros();
+      Selection rows = given.selection();
       into = rows.unpack(values(rows).between(low, high));
+      if (isOutlying()) {
+        Bits.and(given.valid, into, scratch.rows());
+        if (low <= 0 && 0 <= high) {
+          Bits.or(scratch.andNot(valid, given.valid), into, scratch.rows());
+        }
+      }
     }
     return Bits.and(into, valid, into, scratch.rows());
   }
@@ -574,6 +647,10 @@ public final class Narrow extends Numbers {
 
   /** The sum of the valid numbers. */
   BigDecimal total() {
+    return withoutZeros().totalOfAll();
+  }
+
+  private BigDecimal totalOfAll() {
     long wrapped = sum();
     if (mass() < LIMIT) {
       return BigDecimal.valueOf(wrapped, scale);
@@ -596,8 +673,9 @@ public final class Narrow extends Numbers {
   }
 
   private long sumOfValues() {
-    Selection rows = selection();
-    return values(rows).sum(rows.pack(valid), mass());
+    Narrow given = withoutZeros();
+    Selection rows = given.selection();
+    return values(rows).sum(rows.pack(given.valid), mass());
   }
 
   long maximum() {

@@ -71,6 +71,9 @@ final class NarrowScan {
     if (!axis.looksOutside()) {
       store.zeroOutside(() ->
           scratch.or(shape.seeing(axis, given()), shape.seeingBeyond(axis, false, inside != 0)));
+      if (numbers.isOutlying()) {
+        store.markOutlying();
+      }
     }
     if (axis == Axis.ANCESTOR || axis == Axis.DESCENDANT) {
       store.single = this::sumSeenBy;

@@ -11,14 +11,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Exact sums and extremes of a column, over a set of rows or over an axis. */
 public final class NumberTotals {
-  /** So many groups' numbers are read alone, which spares unpacking their later limbs. */
-  private static final int FEW_GROUPS = 64;
-
   private NumberTotals() {}
 
   public static BigDecimal sum(Numbers numbers) {
@@ -114,7 +110,9 @@ public final class NumberTotals {
       long around = Narrow.unscale(outside.abs().add(inside.abs()), scale);
       Narrow scaled = narrow.withoutPadding().atScale(scale);
       long terms = axis == Axis.PARENT ? 1 : rows;
-      if (scaled != null && around != Narrow.TOO_LARGE && scaled.hasRoomFor(2 * terms)) {
+      if (scaled != null
+          && around != Narrow.TOO_LARGE
+          && (scaled.hasRoomFor(2 * terms) || scaled.mass() < Limbs.TERM_LIMIT)) {
         return new NarrowScan(
                 shape,
                 axis,
@@ -191,8 +189,6 @@ public final class NumberTotals {
    */
   public static @Nullable BigDecimal[] byGroup(
       Numbers numbers, int sign, int[] groupOf, int groups) {
-    Scratch scratch = numbers.scratch;
-    long[] valid = numbers.valid;
     @Nullable BigDecimal[] totals = new BigDecimal[groups];
     if (numbers instanceof Wide) {
       numbers
@@ -201,35 +197,74 @@ public final class NumberTotals {
               row -> totals[groupOf[row]] = combine(sign, totals[groupOf[row]], numbers.get(row)));
       return totals;
     }
-    Selection rows = scratch.exactly(valid);
-    int[] listed = scratch.ints();
-    int[] groupAt = scratch.ints();
-    boolean[] occurs = new boolean[groups];
-    for (int place = 0, count = Bits.list(valid, scratch.rows(), listed); place < count; place++) {
-      groupAt[place] = groupOf[listed[place]];
+    if (sign == 0) {
+      addSums(Limbs.of(numbers), groupOf, totals);
+    } else {
+      Limbs.of(numbers).apart().forEach(part -> addExtremes(part, sign, groupOf, totals));
+    }
+    return totals;
+  }
+
+  private static void addExtremes(
+      Numbers numbers, int sign, int[] groupOf, @Nullable BigDecimal[] totals) {
+    Scratch scratch = numbers.scratch;
+    long[] winners = winners(numbers, sign, groupOf, totals.length);
+    Numbers best = numbers.where(winners);
+    for (int row = scratch.next(winners, 0); row >= 0; row = scratch.next(winners, row + 1)) {
+      totals[groupOf[row]] = combine(sign, totals[groupOf[row]], best.get(row));
+    }
+  }
+
+  private static void addSums(Limbs numbers, int[] groupOf, @Nullable BigDecimal[] totals) {
+    Scratch scratch = numbers.scratch;
+    int[] groupAt = groupsOf(numbers.valid, groupOf, scratch);
+    boolean[] occurs = new boolean[totals.length];
+    for (int place = 0, count = scratch.count(numbers.valid); place < count; place++) {
       occurs[groupAt[place]] = true;
     }
-    if (sign != 0) {
-      int[] best =
-          bestPlaces(sign > 0 ? numbers : NumberMath.negate(numbers), rows, groupAt, groups);
-      IntFunction<BigDecimal> read = groups > FEW_GROUPS ? numbers::get : numbers::getOne;
-      Arrays.setAll(totals, group -> occurs[group] ? read.apply(listed[best[group]]) : null);
-      return totals;
-    }
     Arrays.setAll(totals, group -> occurs[group] ? BigDecimal.ZERO : null);
-    for (Narrow term : Limbs.of(numbers).within(Limbs.TERM_LIMIT / scratch.rows()).terms()) {
-      long[] sums = new long[groups];
+    long[] sums = new long[totals.length];
+    for (Narrow term : numbers.withMassWithin(Limbs.TERM_LIMIT).terms()) {
+      Selection rows = scratch.exactly(term.withoutZeros().valid);
+      int[] groups = term.isOutlying() ? groupsOf(rows.mask(), groupOf, scratch) : groupAt;
       long[] values = term.values(rows).longs();
       for (int place = 0; place < rows.count(); place++) {
-        sums[groupAt[place]] += values[place];
+        sums[groups[place]] += values[place];
       }
-      for (int group = 0; group < groups; group++) {
-        if (totals[group] instanceof BigDecimal total) {
+      for (int group = 0; group < sums.length; group++) {
+        if (sums[group] != 0 && totals[group] instanceof BigDecimal total) {
           totals[group] = plus(total, BigDecimal.valueOf(sums[group], term.scale()));
+          sums[group] = 0;
         }
       }
     }
-    return totals;
+  }
+
+  /** The groups of some rows, one after another. */
+  private static int[] groupsOf(long[] rows, int[] groupOf, Scratch scratch) {
+    int[] groups = scratch.ints();
+    for (int place = 0, count = Bits.list(rows, scratch.rows(), groups); place < count; place++) {
+      groups[place] = groupOf[groups[place]];
+    }
+    return groups;
+  }
+
+  /** For each group with a valid number, one row that has its maximum (sign 1) or minimum (-1). */
+  static long[] winners(Numbers numbers, int sign, int[] groupOf, int groups) {
+    Scratch scratch = numbers.scratch;
+    Selection rows = scratch.exactly(numbers.valid);
+    long[] places = scratch.emptyMask();
+    if (rows.count() == 0) {
+      return places;
+    }
+    int[] groupAt = groupsOf(numbers.valid, groupOf, scratch);
+    for (int best :
+        bestPlaces(sign > 0 ? numbers : NumberMath.negate(numbers), rows, groupAt, groups)) {
+      if (best >= 0) {
+        Bits.set(places, best);
+      }
+    }
+    return rows.unpack(places);
   }
 
   /** The place of each group's largest number. A key that is far below the best ends it. */
@@ -237,6 +272,7 @@ public final class NumberTotals {
     RowOrder order = new RowOrder(numbers, rows);
     RowOrder.Keys keys = order.keys();
     int[] best = new int[groups];
+    Arrays.fill(best, -1);
     long[] marks = new long[groups];
     Arrays.fill(marks, BestScans.NONE);
     for (int place = 0; place < rows.count(); place++) {

@@ -2,20 +2,15 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Integers;
-import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Exact sums and extremes of the items of {@link Runs}. */
 public final class RunTotals {
-  /** If at most one parent in so many is asked about, the others' runs are left out. */
-  private static final int FEW_PARENTS = 16;
-
   private RunTotals() {}
 
   /** Each parent's sum, which may not be valid where it is 0. */
@@ -37,41 +32,48 @@ public final class RunTotals {
       return totals(runs, narrow, sign, valid);
     }
     if (sign == 0 && Limbs.ifCheap(numbers) instanceof Limbs limbs) {
-      List<Narrow> terms = limbs.within(Limbs.TERM_LIMIT / runs.items.rows()).terms();
+      List<Narrow> terms = limbs.withMassWithin(Limbs.TERM_LIMIT).terms();
       return Limbs.sum(
-          runs.parents, valid, terms.stream().map(it -> totals(runs, it, 0, valid)).toList());
+          runs.parents, valid, terms.stream().map(it -> sumsOfTerm(runs, it, valid)).toList());
+    }
+    if (numbers instanceof Limbs) {
+      long[] winners =
+          NumberTotals.winners(numbers, sign, runs.parentOfItem(), runs.parents.rows());
+      return Transfer.up(runs, winners).of(numbers.where(winners));
     }
     @Nullable BigDecimal[] each =
         NumberTotals.byGroup(numbers, sign, runs.parentOfItem(), runs.parents.rows());
     return NumberMath.compute(runs.parents, valid, row -> each[row]);
   }
 
+  private static Narrow sumsOfTerm(Runs runs, Narrow term, long[] valid) {
+    Narrow given = term.withoutZeros();
+    return totals(runs, given, 0, term.isOutlying() ? runs.parentsOf(given.valid) : valid)
+        .validOn(valid);
+  }
+
   private static Narrow totals(Runs runs, Narrow numbers, int sign, long[] valid) {
     long bound = sign == 0 ? numbers.mass() : numbers.bound();
     Scratch parents = runs.parents;
-    Function<long[], Integers> ofItems =
-        items -> {
-          Selection given = runs.items.exactly(items);
-          return runs.totals(numbers.values(given), given, sign, bound);
-        };
-    Lazy<Integers> all = new Lazy<>(() -> ofItems.apply(numbers.valid));
     Store store =
-        Store.deferred(
+        Store.ofSome(
             parents,
-            parents::none,
-            rows -> {
-              long[] wanted = parents.and(valid, rows.mask());
-              int count = parents.count(wanted);
-              if (count == 0 || count > parents.count(valid) / FEW_PARENTS) {
-                return rows.repack(all.get(), parents.exactly(valid));
-              }
-              long[] items = runs.items.and(numbers.valid, runs.itemsOf(wanted));
-              return rows.repack(ofItems.apply(items), parents.exactly(wanted));
+            valid,
+            wanted -> {
+              long[] items =
+                  wanted == valid
+                      ? numbers.valid
+                      : runs.items.and(numbers.valid, runs.itemsOf(wanted));
+              Selection given = runs.items.exactly(items);
+              return runs.totals(numbers.values(given), given, sign, bound);
             });
     if (sign == 0) {
       store.zeroOutside(() -> valid);
       store.summer = rows -> numbers.where(runs.itemsOf(rows)).sum();
       store.mass = bound;
+      if (numbers.isOutlying()) {
+        store.markOutlying();
+      }
     } else {
       store.reacher = numbers::reach;
     }

@@ -1,5 +1,7 @@
 package io.spinecut.query.column;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
@@ -25,6 +27,9 @@ final class Store {
 
   /** Past this many selections, every row is computed once and for all. */
   private static final int MAX_SELECTIONS = 3;
+
+  /** A column is computed whole unless at most one row in so many is asked for. */
+  private static final int FEW_ROWS = 16;
 
   private static final long NOT_ASKED = Long.MIN_VALUE;
 
@@ -52,6 +57,12 @@ final class Store {
 
   /** If not null, that reach also holds for each number plus its row's in this store. */
   @Nullable Store addend;
+
+  /**
+   * Whether the numbers come from a column's few outliers. They are then 0 outside {@link
+   * #nonZero}, and computed only there.
+   */
+  private boolean isOutlying;
 
   private final long[] reaches = {NOT_ASKED, NOT_ASKED};
   private final Scratch scratch;
@@ -104,6 +115,27 @@ final class Store {
         scratch, scratch::none, rows -> rows.repack(values.get(), scratch.exactly(mask)));
   }
 
+  /**
+   * The same from a source that gives the values of any rows of the mask, packed. If few of them
+   * are wanted, it is asked for only those.
+   */
+  static Store ofSome(Scratch scratch, long[] mask, Function<long[], Integers> source) {
+    Lazy<Integers> all = new Lazy<>(() -> source.apply(mask));
+    return deferred(
+        scratch,
+        scratch::none,
+        rows -> {
+          long[] wanted = scratch.and(mask, rows.mask());
+          int count = scratch.count(wanted);
+          if (count == 0) {
+            return Integers.constant(scratch, 0, rows.count());
+          }
+          return all.isKnown() || count > scratch.count(mask) / FEW_ROWS
+              ? rows.repack(all.get(), scratch.exactly(mask))
+              : rows.repack(source.apply(wanted), scratch.exactly(wanted));
+        });
+  }
+
   static Store constant(Scratch scratch, long constant) {
     return new Store(
         scratch,
@@ -115,8 +147,7 @@ final class Store {
 
   static Store stored(Scratch scratch, Limb column, Supplier<long[]> holders, long bound) {
     Store store =
-        new Store(
-            scratch, column, null, scratch::none, rows -> unpack(scratch, column, bound, rows));
+        new Store(scratch, column, null, scratch::none, new Unpacking(scratch, column, bound));
     store.summer =
         rows ->
             column.sums() instanceof TileSums sums && store.isZeroOutside(rows)
@@ -129,19 +160,74 @@ final class Store {
     return store;
   }
 
-  private static Integers unpack(Scratch scratch, Limb column, long bound, Selection rows) {
-    long[] written = scratch.mask();
-    if (Integers.isSmall(bound)) {
-      int[] values = scratch.ints();
-      if (column.unscaledPacked(values, written)) {
-        Selection from = scratch.exactly(written);
-        return rows.repack(Integers.of(scratch, values, from.count()), from);
-      }
+  /** Unpacks a stored limb, at most once as a whole. */
+  private static final class Unpacking implements Function<Selection, Integers> {
+    private final Scratch scratch;
+    private final Limb column;
+    private final long bound;
+    private @Nullable Packed whole;
+
+    Unpacking(Scratch scratch, Limb column, long bound) {
+      this.scratch = scratch;
+      this.column = column;
+      this.bound = bound;
     }
-    long[] values = scratch.longs();
-    Selection from =
-        column.unscaledPacked(values, written) ? scratch.exactly(written) : scratch.everyRow();
-    return rows.repack(Integers.of(scratch, values, from.count()), from);
+
+    @Override
+    public Integers apply(Selection rows) {
+      if (whole == null) {
+        boolean areFew = rows.count() <= column.count() / FEW_ROWS;
+        Packed packed = areFew && some(rows) instanceof Packed some ? some : all();
+        return rows.repack(packed.values, packed.rows);
+      }
+      return rows.repack(whole.values, whole.rows);
+    }
+
+    private @Nullable Packed some(Selection rows) {
+      long[] holders = scratch.mask();
+      column.holders(holders);
+      Selection held = scratch.exactly(Bits.and(holders, rows.mask(), holders, scratch.rows()));
+      long[] values = scratch.longs(held.count());
+      if (held.count() > 0 && !column.unscaledOn(held.mask(), values)) {
+        return null;
+      }
+      Integers numbers = Integers.of(scratch, values, held.count());
+      return new Packed(
+          held,
+          Integers.isSmall(bound) ? Integers.of(scratch, numbers.toInts(), held.count()) : numbers);
+    }
+
+    private Packed all() {
+      long[] written = scratch.mask();
+      if (Integers.isSmall(bound)) {
+        int[] values = scratch.ints();
+        if (column.unscaledPacked(values, written)) {
+          Selection from = scratch.exactly(written);
+          whole = new Packed(from, Integers.of(scratch, values, from.count()));
+          return whole;
+        }
+      }
+      long[] values = scratch.longs();
+      Selection from =
+          column.unscaledPacked(values, written) ? scratch.exactly(written) : scratch.everyRow();
+      whole = new Packed(from, Integers.of(scratch, values, from.count()));
+      return whole;
+    }
+  }
+
+  /** Notes that only a few outliers have numbers other than 0, on the rows of a mask. */
+  void outlyingOn(Supplier<long[]> rows) {
+    zeroOutside(rows);
+    isOutlying = true;
+  }
+
+  /** The same, if {@link #zeroOutside} has given the mask. */
+  void markOutlying() {
+    isOutlying = nonZero != null;
+  }
+
+  boolean isOutlying() {
+    return isOutlying;
   }
 
   /** Notes that the numbers are 0 on every row outside a mask. */
@@ -219,7 +305,9 @@ final class Store {
       }
     }
     Selection from = computed.size() < MAX_SELECTIONS ? rows : scratch.everyRow();
-    if (!isConstant && (isComputed() || !rows.covers(needed()))) {
+    if (isOutlying) {
+      from = scratch.exactly(scratch.or(requireNonNull(nonZero).get(), needed()));
+    } else if (!isConstant && (isComputed() || !rows.covers(needed()))) {
       from = from.isEveryRow() ? from : selectionFor(rows.mask());
     }
     Integers values = from == rows ? source.apply(rows) : rows.repack(values(from), from);

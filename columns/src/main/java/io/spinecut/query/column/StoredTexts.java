@@ -240,7 +240,7 @@ public final class StoredTexts extends Texts {
         && scratch.isWithin(rows, present())) {
       int[] codes = scratch.ints();
       dictionary.pack(rows, codes);
-      return new Coded(codes, dictionary.size(), dictionary::list);
+      return new Coded(codes, dictionary.size(), dictionary::list, column);
     }
     return super.coded(rows);
   }

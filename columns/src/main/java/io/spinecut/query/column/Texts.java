@@ -321,7 +321,7 @@ public abstract class Texts {
     readEach(rows, scratch.rows(), row -> row, into);
   }
 
-  private void readEach(long[] mask, int count, IntUnaryOperator rowOf, StringSink into) {
+  final void readEach(long[] mask, int count, IntUnaryOperator rowOf, StringSink into) {
     Slice value = new Slice();
     for (int at = Bits.next(mask, 0, count); at >= 0; at = Bits.next(mask, at + 1, count)) {
       read(rowOf.applyAsInt(at), value);

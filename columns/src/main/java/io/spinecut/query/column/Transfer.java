@@ -8,6 +8,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.tree.bits.Bits;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -264,14 +265,16 @@ public abstract class Transfer {
     if (numbers.isConstant()) {
       return Narrow.constant(to, valid, numbers.constantValue(), numbers.scale());
     }
-    Store store =
-        Store.packed(
-            to,
-            valid,
-            _ -> {
-              long[] sources = sourcesOf(valid);
-              return carry(numbers.values(from.exactly(sources)), sources, valid);
-            });
+    long[] given = numbers.isOutlying() ? to.and(targetsOf(numbers.nonZero()), valid) : valid;
+    Function<long[], Integers> onSome =
+        targets -> {
+          long[] sources = sourcesOf(targets);
+          return carry(numbers.values(from.exactly(sources)), sources, targets);
+        };
+    Store store = Store.ofSome(to, given, onSome);
+    if (numbers.isOutlying()) {
+      store.outlyingOn(() -> given);
+    }
     store.reacher = numbers::reach;
     store.single = row -> numbers.alone(sourceOf(row));
     return new Narrow(to, valid, numbers.scale(), numbers.bound(), store);

@@ -83,7 +83,11 @@ final class TransferredTexts extends Texts {
       return null;
     }
     Integers codes = Integers.of(transfer.from, own.codes(), transfer.from.count(sources));
-    return new Coded(transfer.carry(codes, sources, rows).toInts(), own.bound(), own.entries());
+    return new Coded(
+        transfer.carry(codes, sources, rows).toInts(),
+        own.bound(),
+        own.entries(),
+        own.dictionary());
   }
 
   @Override

@@ -2,11 +2,12 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.ZonedDate;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.TimeSpan;
 import io.spinecut.tree.ZonedTimes;
-import java.util.Arrays;
+import io.spinecut.tree.bits.Bits;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -45,14 +46,16 @@ final class ZonedNumbers {
     return times.zones().stream().mapToLong(zone -> minute * zone.offset()).toArray();
   }
 
-  /** Adds to each row's number that of its form. A row without a value gets any. */
-  static void addByForm(ZonedTimes times, long[] byForm, long[] numbers, Scratch scratch) {
+  /** The number of each row's form, packed for some rows that have values. */
+  static Integers byForm(ZonedTimes times, long[] table, Selection rows, Scratch scratch) {
     int[] forms = scratch.ints();
-    Arrays.fill(forms, 0, scratch.rows(), 0);
     times.forms(forms);
-    for (int row = 0, rows = scratch.rows(); row < rows; row++) {
-      numbers[row] += byForm[forms[row]];
+    int[] listed = scratch.ints();
+    long[] numbers = scratch.longs();
+    for (int at = 0, count = Bits.list(rows.mask(), scratch.rows(), listed); at < count; at++) {
+      numbers[at] = table[forms[listed[at]]];
     }
+    return Integers.of(scratch, numbers, rows.count());
   }
 
   private Narrow offsets() {
@@ -75,12 +78,10 @@ final class ZonedNumbers {
     Store store =
         Store.deferred(
             scratch,
-            scratch::all,
-            _ -> {
-              long[] numbers = scratch.longs();
-              Arrays.fill(numbers, 0, scratch.rows(), 0);
-              addByForm(times, table.get(), numbers, scratch);
-              return Integers.of(scratch, numbers, scratch.rows());
+            scratch::none,
+            rows -> {
+              Selection held = scratch.exactly(scratch.and(rows.mask(), present));
+              return rows.repack(byForm(times, table.get(), held, scratch), held);
             });
     return new Narrow(scratch, present, scale, bound, store);
   }

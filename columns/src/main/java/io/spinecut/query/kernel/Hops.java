@@ -48,6 +48,7 @@ final class Hops {
       fillLevels(word, into, unpaired);
     }
     fillAcrossWords(parents, followed, unpaired, into, words);
+    scratch.release(unpaired);
     Bits.trim(into, rows);
     return into;
   }
@@ -114,7 +115,10 @@ final class Hops {
     for (int word = 0; word < words; word += STEP) {
       fromArray(LONGS, into, word).not().lanewise(REVERSE).intoArray(into, word);
     }
-    return LinkScans.parentsOfFirst(into, parents, scratch);
+    scratch.release(walls, unpaired, paired);
+    long[] found = LinkScans.parentsOfFirst(into, parents, scratch);
+    scratch.release(into);
+    return found;
   }
 
   /** Writes as mirrored words the rows that closes pass, and the opens that they miss and meet. */
@@ -185,7 +189,8 @@ final class Hops {
     for (int word = 0; word < words; word += STEP) {
       answerWithinWords(word, rest, into);
     }
-    answerAcrossWords(rest, into, scratch.mask(), words);
+    answerAcrossWords(rest, into, stops, words);
+    scratch.release(stops, closes, rest.pops, rest.pushes, rest.bits, rest.gone);
     return into;
   }
 

@@ -117,7 +117,7 @@ final class IntLanes {
   static int[] gather(int[] values, long[] mask, int[] into, int rows) {
     for (int word = 0, next = 0, words = Bits.words(rows); word < words; word++) {
       long bits = mask[word];
-      for (int lane = 0; lane < 64; lane += STEP) {
+      for (int lane = 0; lane < 64 && bits != 0; lane += STEP) {
         load(values, word * 64 + lane).compress(lanes(bits, lane)).intoArray(into, next);
         next += count(bits, lane);
       }

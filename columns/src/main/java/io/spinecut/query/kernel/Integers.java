@@ -34,11 +34,11 @@ public final class Integers {
 
   public static Integers constant(Scratch scratch, long value, int count) {
     if (isSmall(value)) {
-      int[] values = scratch.ints();
+      int[] values = scratch.ints(count);
       Arrays.fill(values, 0, count, (int) value);
       return of(scratch, values, count);
     }
-    long[] values = scratch.longs();
+    long[] values = scratch.longs(count);
     Arrays.fill(values, 0, count, value);
     return of(scratch, values, count);
   }
@@ -47,7 +47,7 @@ public final class Integers {
   public static Integers either(Scratch scratch, long[] mask, long chosen, long other, int count) {
     return isSmall(chosen) && isSmall(other)
         ? constant(scratch, chosen, count).where(mask, other)
-        : of(scratch, Lanes.choose(mask, chosen, other, scratch.longs(), count), count);
+        : of(scratch, Lanes.choose(mask, chosen, other, scratch.longs(count), count), count);
   }
 
   /** Whether a value, or any within this bound, is held as an int. */
@@ -70,7 +70,7 @@ public final class Integers {
       return ints;
     }
     long[] values = longs();
-    int[] into = scratch.ints();
+    int[] into = scratch.ints(count);
     for (int place = 0; place < count; place++) {
       into[place] = (int) values[place];
     }
@@ -91,7 +91,7 @@ public final class Integers {
 
   public long[] longs() {
     if (longs == null) {
-      longs = IntLanes.widen(requireNonNull(ints), scratch.longs(), count);
+      longs = IntLanes.widen(requireNonNull(ints), scratch.longs(count), count);
     }
     return longs;
   }
@@ -99,17 +99,17 @@ public final class Integers {
   /** {@code this + sign * other}, for a sign of 1 or -1, given a bound on that. */
   public Integers plus(int sign, Integers other, long bound) {
     return ints != null && other.ints != null && isSmall(bound)
-        ? like(IntLanes.add(ints, sign, other.ints, scratch.ints(), count))
-        : like(Lanes.add(longs(), sign, other.longs(), scratch.longs(), count));
+        ? like(IntLanes.add(ints, sign, other.ints, scratch.ints(count), count))
+        : like(Lanes.add(longs(), sign, other.longs(), scratch.longs(count), count));
   }
 
   public Integers times(Integers other) {
-    return like(Lanes.multiply(longs(), other.longs(), scratch.longs(), count));
+    return like(Lanes.multiply(longs(), other.longs(), scratch.longs(count), count));
   }
 
   /** {@code this * factor + other + offset}, modulo 2^64. */
   public Integers multiplyAdd(long factor, Integers other, long offset) {
-    long[] into = scratch.longs();
+    long[] into = scratch.longs(count);
     return ints != null && other.ints != null
         ? like(IntLanes.multiplyAdd(ints, factor, other.ints, offset, into, count))
         : like(LimbLanes.multiplyAdd(longs(), factor, other.longs(), offset, into, count));
@@ -118,33 +118,33 @@ public final class Integers {
   /** {@code this * factor + offset}, given a bound on that. */
   public Integers affine(long factor, long offset, long bound) {
     return ints != null && isSmall(bound)
-        ? like(IntLanes.affine(ints, (int) factor, (int) offset, scratch.ints(), count))
-        : like(Lanes.affine(longs(), factor, offset, scratch.longs(), count));
+        ? like(IntLanes.affine(ints, (int) factor, (int) offset, scratch.ints(count), count))
+        : like(Lanes.affine(longs(), factor, offset, scratch.longs(count), count));
   }
 
   /** {@code mask ? this : other}. */
   public Integers where(long[] mask, long other) {
     return ints != null && isSmall(other)
-        ? like(IntLanes.choose(mask, ints, (int) other, scratch.ints(), count))
-        : like(Lanes.choose(mask, longs(), other, scratch.longs(), count));
+        ? like(IntLanes.choose(mask, ints, (int) other, scratch.ints(count), count))
+        : like(Lanes.choose(mask, longs(), other, scratch.longs(count), count));
   }
 
   /** {@code mask ? this : others}. */
   public Integers where(long[] mask, Integers others) {
     return ints != null && others.ints != null
-        ? like(IntLanes.choose(mask, ints, others.ints, scratch.ints(), count))
-        : like(Lanes.choose(mask, longs(), others.longs(), scratch.longs(), count));
+        ? like(IntLanes.choose(mask, ints, others.ints, scratch.ints(count), count))
+        : like(Lanes.choose(mask, longs(), others.longs(), scratch.longs(count), count));
   }
 
   /** The same but for one place. */
   public Integers with(int place, long value) {
     if (ints != null && isSmall(value)) {
-      int[] changed = scratch.ints();
+      int[] changed = scratch.ints(count);
       System.arraycopy(ints, 0, changed, 0, count);
       changed[place] = (int) value;
       return like(changed);
     }
-    long[] changed = scratch.longs();
+    long[] changed = scratch.longs(count);
     System.arraycopy(longs(), 0, changed, 0, count);
     changed[place] = value;
     return like(changed);
@@ -188,11 +188,11 @@ public final class Integers {
   /** The same values, in the arrays of another scratch that has room for them. */
   public Integers copyTo(Scratch other) {
     if (ints != null) {
-      int[] copy = other.ints();
+      int[] copy = other.ints(count);
       System.arraycopy(ints, 0, copy, 0, count);
       return of(other, copy, count);
     }
-    long[] copy = other.longs();
+    long[] copy = other.longs(count);
     System.arraycopy(longs(), 0, copy, 0, count);
     return of(other, copy, count);
   }
@@ -227,9 +227,9 @@ public final class Integers {
   /** Only the places of a mask, which has so many. */
   Integers gather(long[] mask, int places) {
     if (ints != null) {
-      return of(scratch, IntLanes.gather(ints, mask, scratch.ints(), count), places);
+      return of(scratch, IntLanes.gather(ints, mask, scratch.ints(places), count), places);
     }
-    long[] into = scratch.longs();
+    long[] into = scratch.longs(places);
     Bits.gather(longs(), mask, count, into);
     return of(scratch, into, places);
   }
@@ -237,9 +237,9 @@ public final class Integers {
   /** A column of so many places, with these values on those of the mask and 0 on the others. */
   Integers spread(long[] mask, int places) {
     if (ints != null) {
-      return of(scratch, IntLanes.spread(ints, mask, scratch.ints(), places), places);
+      return of(scratch, IntLanes.spread(ints, mask, scratch.ints(places), places), places);
     }
-    long[] into = scratch.longs();
+    long[] into = scratch.longs(places);
     Bits.spread(longs(), mask, places, into);
     return of(scratch, into, places);
   }

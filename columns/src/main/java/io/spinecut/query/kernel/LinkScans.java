@@ -52,7 +52,9 @@ final class LinkScans {
     for (int word = 0; word < words; word += STEP) {
       passAlongSpans(spans.forward, word, followed, marks, into, inner);
     }
-    passAcrossWords(spans.unpaired, followed, inner, marks, into, scratch.mask(), words);
+    long[] room = scratch.mask();
+    passAcrossWords(spans.unpaired, followed, inner, marks, into, room, words);
+    scratch.release(inner, room);
     Bits.trim(into, rows);
     return into;
   }
@@ -117,7 +119,8 @@ final class LinkScans {
       mirrored(load(marks, word)).intoArray(own, word);
       passAlongSpans(spans.backward, word, preceded, own, into, inner);
     }
-    passBackAcrossWords(opens, closes, preceded, inner, own, into, scratch.mask(), words);
+    passBackAcrossWords(opens, closes, preceded, inner, own, into, firsts, words);
+    scratch.release(firsts, preceded, own, opens, closes, inner);
     for (int word = 0; word < words; word += STEP) {
       mirrored(load(into, word)).intoArray(into, word);
     }

@@ -30,11 +30,11 @@ final class Pairing {
     if (children != rows && scratch.count(children) != count) {
       return null;
     }
-    long[] stops = scratch.or(parents, children);
+    long[] stops = Bits.or(parents, children, scratch.mask(), shape.rows());
     long[] next = Ripples.forward(parents, stops, scratch.mask(), shape.rows());
-    return scratch.isWithin(Bits.and(next, stops, next, shape.rows()), children)
-        ? new Pairing(scratch, parents, children)
-        : null;
+    boolean pairOff = scratch.isWithin(Bits.and(next, stops, next, shape.rows()), children);
+    scratch.release(stops, next);
+    return pairOff ? new Pairing(scratch, parents, children) : null;
   }
 
   long[] targets() {
@@ -59,6 +59,7 @@ final class Pairing {
     long[] moved = scratch.mask();
     Bits.extract(rows, from, scratch.rows(), places);
     Bits.deposit(places, to, scratch.rows(), moved);
+    scratch.release(places);
     return moved;
   }
 }

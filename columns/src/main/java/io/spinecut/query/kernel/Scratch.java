@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Scratch {
   private static final int SPARE_ROWS = 1024;
 
+  /** A column of so few values gets a short array. */
+  private static final int FEW = 3072;
+
   private final Shelf<long[]> masks = new Shelf<>(capacity -> new long[capacity / 64 + 2]);
   private final Shelf<long[]> longs = new Shelf<>(long[]::new);
   private final Shelf<double[]> doubles = new Shelf<>(double[]::new);
@@ -24,7 +27,11 @@ public final class Scratch {
   private final Shelf<char[]> chars = new Shelf<>(char[]::new);
   private final Shelf<byte[]> bytes = new Shelf<>(byte[]::new);
   private final Shelf<long[]> parentheses = new Shelf<>(capacity -> new long[capacity / 32 + 32]);
-  private final Shelf<?>[] shelves = {masks, longs, doubles, ints, chars, bytes, parentheses};
+  private final Shelf<long[]> fewLongs = new Shelf<>(_ -> new long[FEW + SPARE_ROWS]);
+  private final Shelf<int[]> fewInts = new Shelf<>(_ -> new int[FEW + SPARE_ROWS]);
+  private final Shelf<?>[] shelves = {
+    masks, longs, doubles, ints, chars, bytes, parentheses, fewLongs, fewInts
+  };
   private final List<Selection> selections = new ArrayList<>();
 
   /** By the number of bits in their rows, so that a few rows don't hold on to long arrays. */
@@ -51,7 +58,7 @@ public final class Scratch {
     for (Shelf<?> shelf : shelves) {
       shelf.lent = 0;
       if (outgrown) {
-        shelf.arrays.clear();
+        shelf.clear();
       }
     }
     this.rows = rows;
@@ -97,16 +104,30 @@ public final class Scratch {
 
   /** About how much memory the arrays take. */
   public long footprint() {
-    return (long) capacity
-            * (8 * (longs.arrays.size() + doubles.arrays.size()) + 4 * ints.arrays.size())
-        + 8L * stack.length
-        + 4L * intStack.length
-        + others.stream().flatMap(List::stream).mapToLong(Scratch::footprint).sum();
+    long bytes =
+        (long) capacity * (8 * (longs.size + doubles.size) + 4 * ints.size)
+            + (FEW + SPARE_ROWS) * (8L * fewLongs.size + 4L * fewInts.size)
+            + 8L * stack.length
+            + 4L * intStack.length;
+    for (List<Scratch> ofOneSize : others) {
+      for (Scratch other : ofOneSize) {
+        bytes += other.footprint();
+      }
+    }
+    return bytes;
   }
 
   /** A mask with arbitrary content. */
   public long[] mask() {
     return masks.lend();
+  }
+
+  /**
+   * Takes back a mask that nothing refers to any more, so that the next is one that the cache
+   * holds.
+   */
+  public void release(long[] mask) {
+    masks.takeBack(mask);
   }
 
   public long[] emptyMask() {
@@ -117,6 +138,15 @@ public final class Scratch {
 
   public long[] longs() {
     return longs.lend();
+  }
+
+  /** An array for a packed column of so many values. */
+  public long[] longs(int count) {
+    return count <= FEW && rows > FEW ? fewLongs.lend() : longs();
+  }
+
+  public int[] ints(int count) {
+    return count <= FEW && rows > FEW ? fewInts.lend() : ints();
   }
 
   public double[] doubles() {
@@ -213,6 +243,13 @@ public final class Scratch {
     return left == none || right == all ? right : Bits.or(left, right, mask(), rows);
   }
 
+  /** As {@link #release(long[])}, for a kernel's working masks. */
+  void release(long[]... some) {
+    for (long[] mask : some) {
+      masks.takeBack(mask);
+    }
+  }
+
   public boolean isEmpty(long[] mask) {
     return mask == none || Bits.isEmpty(mask, rows);
   }
@@ -283,7 +320,11 @@ public final class Scratch {
   }
 
   private final class Shelf<A> {
-    private final List<A> arrays = new ArrayList<>();
+    /** An array that was lent earlier than so many others isn't worth looking for. */
+    private static final int MOST_SEARCHED = 32;
+
+    private Object[] arrays = {};
+    private int size;
     private final IntFunction<A> maker;
     private int lent;
 
@@ -291,13 +332,37 @@ public final class Scratch {
       this.maker = maker;
     }
 
+    @SuppressWarnings("unchecked")
     A lend() {
-      if (lent == arrays.size()) {
-        // Even a mask may stand for a column that the tile has just decoded.
-        Heap.expect(16L * capacity);
-        arrays.add(maker.apply(capacity));
+      if (lent == size) {
+        grow();
       }
-      return arrays.get(lent++);
+      return (A) arrays[lent++];
+    }
+
+    private void grow() {
+      // Even a mask may stand for a column that the tile has just decoded.
+      Heap.expect(16L * capacity);
+      if (size == arrays.length) {
+        arrays = Arrays.copyOf(arrays, 2 * size + 4);
+      }
+      arrays[size] = maker.apply(capacity);
+      size++;
+    }
+
+    void takeBack(Object array) {
+      for (int at = lent - 1; at >= Math.max(0, lent - MOST_SEARCHED); at--) {
+        if (arrays[at] == array) {
+          arrays[at] = arrays[--lent];
+          arrays[lent] = array;
+          return;
+        }
+      }
+    }
+
+    void clear() {
+      arrays = new Object[0];
+      size = 0;
     }
   }
 }

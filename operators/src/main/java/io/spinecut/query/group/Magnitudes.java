@@ -13,6 +13,7 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,12 @@ public final class Magnitudes {
       return magnitudes;
     }
     if (numbers instanceof Limbs limbs) {
+      List<Limbs> parts = limbs.apart();
+      if (parts.size() > 1) {
+        parts.forEach(
+            part -> scatter(packed(part, scratch), rows.pack(part.valid()), count, magnitudes));
+        return magnitudes;
+      }
       ofTerms(limbs, rows, magnitudes, scratch);
     } else {
       Arrays.fill(magnitudes, 0, count, UNKNOWN);
@@ -56,6 +63,14 @@ public final class Magnitudes {
       magnitudes[at] = magnitudes[at] == UNKNOWN ? of(numbers.get(listed[at])) : magnitudes[at];
     }
     return magnitudes;
+  }
+
+  private static void scatter(long[] values, long[] places, int count, long[] into) {
+    for (int word = 0, next = 0; word < Bits.words(count); word++) {
+      for (long bits = places[word]; bits != 0; bits &= bits - 1) {
+        into[word << 6 | Long.numberOfTrailingZeros(bits)] = values[next++];
+      }
+    }
   }
 
   /** Positive numbers with equally many digits, such as times, are all at one spacing. */

@@ -215,6 +215,7 @@ abstract class MemoFrame implements Frame {
       apply(id, filter, fresh);
       Bits.or(before.passed, fresh, before.passed, scratch.rows());
     }
+    scratch.release(fresh);
     Bits.and(rows, before.passed, rows, scratch.rows());
   }
 
@@ -258,5 +259,6 @@ abstract class MemoFrame implements Frame {
     Bits.andNot(rows, first, rows, scratch.rows());
     retain(right, rows);
     Bits.or(rows, first, rows, scratch.rows());
+    scratch.release(first);
   }
 }

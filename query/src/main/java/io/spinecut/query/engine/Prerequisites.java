@@ -3,9 +3,11 @@ package io.spinecut.query.engine;
 import io.spinecut.query.physical.FarSighted;
 import io.spinecut.query.physical.FarSighted.Sight;
 import io.spinecut.query.physical.Support;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tests of names and values that a sink can't do without: if one of them is empty in a
@@ -27,6 +29,12 @@ final class Prerequisites {
   private final int[] needed;
 
   private final boolean[] isScan;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Needs(boolean[] isAlone, long[] byOperator) {}
+
+  /** Most pieces have the same. */
+  private volatile @Nullable Needs latest;
 
   Prerequisites(Graph graph) {
     this.graph = graph;
@@ -77,6 +85,15 @@ final class Prerequisites {
 
   /** By operator, the tests that it needs in a piece where some scans see nothing beyond a tile. */
   long[] of(boolean[] isAlone) {
+    Needs known = latest;
+    if (known == null || !Arrays.equals(known.isAlone, isAlone)) {
+      known = new Needs(isAlone.clone(), find(isAlone));
+      latest = known;
+    }
+    return known.byOperator;
+  }
+
+  private long[] find(boolean[] isAlone) {
     Guards guards = graph.guards();
     long[] needs = new long[bits.length];
     for (int id = 0; id < needs.length; id++) {

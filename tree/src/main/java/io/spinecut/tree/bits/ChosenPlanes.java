@@ -85,7 +85,14 @@ public final class ChosenPlanes {
     scratch.temporary.release(mark);
   }
 
-  /** The same for values that fit in ints. */
+  /** The same for the values of a mask, in time that follows their number. */
+  public void unpack(long[] mask, long base, long[] into) {
+    int mark = scratch.temporary.mark();
+    new PlaneSieve(spread(mask), all.count(), scratch.temporary).sift(all).unpack(base, into);
+    scratch.temporary.release(mark);
+  }
+
+  /** As {@link #unpack(long, long[])}, for values that fit in ints. */
   public void unpack(int base, int[] into) {
     if (chosen == null) {
       all.unpack(base, into, scratch.temporary);

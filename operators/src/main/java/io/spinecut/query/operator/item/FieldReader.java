@@ -125,7 +125,7 @@ public final class FieldReader {
   private IntFunction<Datum> reader(Field.Case alternative, long[] rows) {
     return switch (alternative) {
       case Field.NumberCase it -> {
-        Numbers numbers = frame.get(it.column());
+        Numbers numbers = frame.get(it.column()).where(rows);
         yield row ->
             Bits.get(numbers.valid(), row) ? new Datum.Decimal(numbers.get(row)) : Datum.Plain.NAN;
       }

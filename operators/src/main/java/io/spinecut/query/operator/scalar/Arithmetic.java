@@ -48,6 +48,12 @@ public final class Arithmetic {
     int most(Frame frame);
   }
 
+  /** Implemented by numbers that may cost less on some rows than on all. */
+  public interface Selective {
+    /** The numbers, valid on no other rows. */
+    Numbers among(Frame frame, long[] rows);
+  }
+
   /** Whether each valid number is known to be 1. */
   public static boolean areOnes(Operator<Numbers> numbers) {
     return Constant.of(BigDecimal.ONE).equals(literal(numbers));
@@ -105,13 +111,21 @@ public final class Arithmetic {
 
   /** An operator's numbers on some rows, which aren't computed if a mask leaves none of those. */
   public static Numbers among(Frame frame, long[] rows, Operator<Numbers> numbers) {
-    if (!(numbers instanceof Where where)) {
-      return frame.get(numbers).where(rows);
+    long[] kept = rowsLeft(frame, rows, numbers);
+    if (numbers instanceof Where && frame.scratch().isEmpty(kept)) {
+      return Numbers.none(frame.scratch());
     }
-    long[] kept = frame.among(rows, where.mask);
-    return frame.scratch().isEmpty(kept)
-        ? Numbers.none(frame.scratch())
-        : among(frame, kept, where.numbers);
+    Operator<Numbers> bare = unmasked(numbers);
+    return bare instanceof Selective selective
+        ? selective.among(frame, kept)
+        : frame.get(bare).where(kept);
+  }
+
+  /** Those of some rows that are in all the masks that {@link #where} has put on numbers. */
+  public static long[] rowsLeft(Frame frame, long[] rows, Operator<Numbers> numbers) {
+    return numbers instanceof Where where
+        ? rowsLeft(frame, frame.among(rows, where.mask), where.numbers)
+        : rows;
   }
 
   /** The same numbers without the masks that {@link #where} has put on them. */

@@ -1,10 +1,13 @@
 package io.spinecut.query.operator.scalar;
 
+import io.spinecut.query.column.Coded;
 import io.spinecut.query.column.CopiedTexts;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Cancellation;
+import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
@@ -96,22 +99,37 @@ public final class TextFilters {
                 retain(frame, first, against.apply(b), opposite, rows);
               } else if (name.equals(CONTAINS)) {
                 long[] found = SharedSearches.takeFrom(rows, frame.scratch(), first, second);
-                retainEach(frame.scratch(), first, second, test, rows);
+                retainEach(name, frame.scratch(), first, second, test, rows);
                 Bits.or(rows, found, rows, frame.scratch().rows());
               } else {
-                retainEach(frame.scratch(), first, second, test, rows);
+                retainEach(name, frame.scratch(), first, second, test, rows);
               }
             })
         .costly();
   }
 
   private static void retainEach(
-      Scratch scratch, Texts first, Texts second, BiPredicate<Slice, Slice> test, long[] rows) {
+      String name,
+      Scratch scratch,
+      Texts first,
+      Texts second,
+      BiPredicate<Slice, Slice> test,
+      long[] rows) {
     if (scratch.isEmpty(rows)) {
       return;
     }
-    if (CopiedTexts.of(first, rows) instanceof CopiedTexts lefts
-        && CopiedTexts.of(second, rows) instanceof CopiedTexts rights) {
+    Coded ofFirst = first.coded(rows);
+    Coded ofSecond = second.coded(rows);
+    boolean wantsEqual = name.equals(Relation.EQUAL.name());
+    if ((wantsEqual || name.equals(Relation.NOT_EQUAL.name()))
+        && ofFirst != null
+        && ofSecond != null
+        && ofFirst.sharesDictionaryWith(ofSecond)) {
+      retainByCodes(scratch, ofFirst.codes(), ofSecond.codes(), wantsEqual, rows);
+      return;
+    }
+    if (CopiedTexts.of(first, rows, ofFirst) instanceof CopiedTexts lefts
+        && CopiedTexts.of(second, rows, ofSecond) instanceof CopiedTexts rights) {
       retainPairs(scratch, lefts, rights, test, rows);
       return;
     }
@@ -125,6 +143,18 @@ public final class TextFilters {
           Cancellation.pollIfLong(Math.max(a.length(), b.length()));
           return test.test(a, b);
         });
+  }
+
+  private static void retainByCodes(
+      Scratch scratch, int[] lefts, int[] rights, boolean wantsEqual, long[] rows) {
+    Selection asked = scratch.exactly(rows);
+    Integers left = Integers.of(scratch, lefts, asked.count());
+    Integers right = Integers.of(scratch, rights, asked.count());
+    long[] equal = asked.unpack(left.plus(-1, right, Integer.MAX_VALUE).between(0, 0));
+    var _ =
+        wantsEqual
+            ? Bits.and(rows, equal, rows, scratch.rows())
+            : Bits.andNot(rows, equal, rows, scratch.rows());
   }
 
   private static void retainPairs(

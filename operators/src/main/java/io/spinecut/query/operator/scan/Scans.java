@@ -54,7 +54,7 @@ public final class Scans {
     }
     return axis == Axis.ANCESTOR
         ? new SumMonoid.AncestorScan(numbers)
-        : new AxisScan<>(axis, SumMonoid.SUM, numbers);
+        : totals(axis, SumMonoid.SUM, numbers);
   }
 
   public static Operator<Numbers> count(Axis axis, Operator<long[]> marks) {
@@ -71,11 +71,18 @@ public final class Scans {
 
   /** Valid where a number is seen. On {@code PARENT} it is simply the parent's number. */
   public static Operator<Numbers> max(Axis axis, Operator<Numbers> numbers) {
-    return numbers == Arithmetic.NONE ? numbers : new AxisScan<>(axis, ExtremeMonoid.MAX, numbers);
+    return numbers == Arithmetic.NONE ? numbers : totals(axis, ExtremeMonoid.MAX, numbers);
   }
 
   public static Operator<Numbers> min(Axis axis, Operator<Numbers> numbers) {
-    return numbers == Arithmetic.NONE ? numbers : new AxisScan<>(axis, ExtremeMonoid.MIN, numbers);
+    return numbers == Arithmetic.NONE ? numbers : totals(axis, ExtremeMonoid.MIN, numbers);
+  }
+
+  private static <V> Operator<Numbers> totals(
+      Axis axis, Monoid<Numbers, V> monoid, Operator<Numbers> numbers) {
+    return axis == Axis.CHILD
+        ? new ChildTotals<>(monoid, numbers)
+        : new AxisScan<>(axis, monoid, numbers);
   }
 
   /** Of the nodes picked by the rows seen, the first in document order. */

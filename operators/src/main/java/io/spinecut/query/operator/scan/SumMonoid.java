@@ -127,11 +127,11 @@ enum SumMonoid implements Monoid.Joining<Numbers, BigDecimal> {
   }
 
   /** A row has one field of a name at most, so the check for a repeated one reads no row. */
-  static final class ChildCount extends AxisScan<Numbers, BigDecimal> implements Arithmetic.Count {
+  static final class ChildCount extends ChildTotals<BigDecimal> implements Arithmetic.Count {
     private final Operator<Numbers> ones;
 
     ChildCount(Operator<Numbers> ones) {
-      super(Axis.CHILD, SUM, ones);
+      super(SUM, ones);
       this.ones = ones;
     }
 

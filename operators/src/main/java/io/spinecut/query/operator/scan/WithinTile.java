@@ -58,7 +58,11 @@ class WithinTile extends Filter implements FarSighted, FollowsPaths, Located {
   /** A field's parent is on the field's own row. */
   private void retainOnField(Frame owner, long[] rows) {
     Scratch scratch = owner.scratch();
-    long[] higher = axis == Axis.ANCESTOR ? owner.among(rows, this) : scratch.none();
+    if (axis != Axis.ANCESTOR) {
+      owner.retain(marks, rows);
+      return;
+    }
+    long[] higher = owner.among(rows, this);
     Bits.andNot(rows, higher, rows, scratch.rows());
     owner.retain(marks, rows);
     Bits.or(rows, higher, rows, scratch.rows());
@@ -72,12 +76,17 @@ class WithinTile extends Filter implements FarSighted, FollowsPaths, Located {
       fields.getFirst().retain(marks, rows);
       return;
     }
+    if (fields.isEmpty() && !frame.isRuledOut(marks)) {
+      retainSeeing(frame, rows);
+      return;
+    }
     long[] rest = withoutMarkedField(frame, rows);
     Bits.andNot(rows, rest, rows, scratch.rows());
     if (!frame.isRuledOut(marks) && !scratch.isEmpty(rest)) {
       retainSeeing(frame, rest);
       Bits.or(rows, rest, rows, scratch.rows());
     }
+    scratch.release(rest);
   }
 
   /** Those of some rows that have no marked field, as a new array. Only theirs are tested. */
@@ -88,6 +97,7 @@ class WithinTile extends Filter implements FarSighted, FollowsPaths, Located {
       long[] marked = Bits.and(rest, field.real(), scratch.mask(), scratch.rows());
       field.retain(marks, marked);
       Bits.andNot(rest, marked, rest, scratch.rows());
+      scratch.release(marked);
     }
     return rest;
   }

@@ -255,11 +255,7 @@ public final class ClockForm {
     long whole = scale == 0 ? ticks : Math.floorDiv(ticks, Numeral.powerOfTen(scale));
     long day = separator == 0 ? ticks : Math.floorDiv(whole, DAY);
     if (day != lastDay) {
-      LocalDate date = LocalDate.ofEpochDay(day);
-      writeTwo(date.getYear() / 100, lastDate, 0);
-      writeTwo(date.getYear() % 100, lastDate, 2);
-      writeAfter('-', date.getMonthValue(), lastDate, 4);
-      writeAfter('-', date.getDayOfMonth(), lastDate, 7);
+      writeDate(day, lastDate);
       lastDay = day;
     }
     System.arraycopy(lastDate, 0, into, start, DATE_BYTES);
@@ -279,6 +275,15 @@ public final class ClockForm {
     for (int at = suffixStart; at < length; at++) {
       into[start + at] = (byte) (suffix >>> Byte.SIZE * (at - suffixStart));
     }
+  }
+
+  /** Writes the date of a day since 1970 at the start of an array. */
+  public static void writeDate(long day, byte[] into) {
+    LocalDate date = LocalDate.ofEpochDay(day);
+    writeTwo(date.getYear() / 100, into, 0);
+    writeTwo(date.getYear() % 100, into, 2);
+    writeAfter('-', date.getMonthValue(), into, 4);
+    writeAfter('-', date.getDayOfMonth(), into, 7);
   }
 
   /** Sets {@link #lastDay}, unless there is no date. */

@@ -33,19 +33,23 @@ final class GatheredLimb implements Limb {
 
   /** As few limbs as hold all the parts' numbers, or none if that takes too many. */
   static List<Limb> of(int rows, List<Part> parts, Scratch.Pool temporary) {
-    List<GatheredLimb> gathered = new ArrayList<>();
+    List<GatheredLimb> outlying = new ArrayList<>();
+    List<GatheredLimb> others = new ArrayList<>();
     for (Part part : parts) {
       List<? extends Limb> limbs = part.column().limbs();
       if (limbs.isEmpty() && part.column().mayHaveNumbers()) {
         return List.of();
       }
-      for (Limb limb : limbs) {
+      for (int at = 0, firstOfAll = Limb.outlying(limbs); at < limbs.size(); at++) {
+        Limb limb = limbs.get(at);
+        List<GatheredLimb> gathered = at < firstOfAll ? outlying : others;
         if (gathered.stream().noneMatch(other -> other.take(part, limb))) {
           gathered.add(new GatheredLimb(rows, part, limb, temporary));
         }
       }
     }
-    return gathered.size() > MAX_LIMBS ? List.of() : List.copyOf(gathered);
+    outlying.addAll(others);
+    return outlying.size() > MAX_LIMBS ? List.of() : List.copyOf(outlying);
   }
 
   /** Adds a limb, if it fits and its part has none here yet. */
@@ -130,15 +134,59 @@ final class GatheredLimb implements Limb {
     for (Source source : sources) {
       Part part = source.part;
       int mark = temporary.mark();
-      long[] numbers = unpack(source);
       long factor = factor(source.limb);
-      int[] from = part.sources();
-      int[] to = part.rows();
-      for (int i = 0; i < part.count(); i++) {
-        into[to[i]] = numbers[from[i]] * factor;
+      if (part instanceof InPlace) {
+        scatter(source.limb, factor, into);
+      } else {
+        long[] numbers = unpack(source);
+        int[] from = part.sources();
+        int[] to = part.rows();
+        for (int i = 0; i < part.count(); i++) {
+          into[to[i]] = numbers[from[i]] * factor;
+        }
       }
       temporary.release(mark);
     }
+  }
+
+  /** Writes a limb's numbers on the rows of its holders. */
+  private void scatter(Limb limb, long factor, long[] into) {
+    long[] numbers = temporary.longs(rows);
+    long[] holders = temporary.mask(rows);
+    boolean isPacked = limb.unscaledPacked(numbers, holders);
+    limb.holders(holders);
+    int[] listed = temporary.ints(Bits.count(holders, rows));
+    for (int at = 0, count = Bits.list(holders, rows, listed); at < count; at++) {
+      into[listed[at]] = numbers[isPacked ? at : listed[at]] * factor;
+    }
+  }
+
+  @Override
+  public boolean unscaledOn(long[] chosen, long[] into) {
+    if (!sources.stream().allMatch(source -> source.part instanceof InPlace)) {
+      return false;
+    }
+    int mark = temporary.mark();
+    int count = Bits.count(chosen, rows);
+    long[] own = temporary.mask(rows);
+    long[] places = temporary.mask(rows);
+    long[] numbers = temporary.longs(count);
+    int[] listed = temporary.ints(count);
+    boolean isCheap = true;
+    for (int next = 0; isCheap && next < sources.size(); next++) {
+      Limb limb = sources.get(next).limb;
+      limb.holders(own);
+      Bits.and(chosen, own, rows);
+      Bits.extract(own, chosen, rows, places);
+      int held = Bits.list(places, count, listed);
+      isCheap = held == 0 || limb.unscaledOn(own, numbers);
+      long factor = factor(limb);
+      for (int at = 0; isCheap && at < held; at++) {
+        into[listed[at]] = numbers[at] * factor;
+      }
+    }
+    temporary.release(mark);
+    return isCheap;
   }
 
   @Override

@@ -168,6 +168,14 @@ final class StoredLimb implements Limb {
   }
 
   @Override
+  public boolean unscaledOn(long[] chosen, long[] into) {
+    int mark = temporary.mark();
+    planes().unpack(placesOf(chosen), minimum(), into);
+    temporary.release(mark);
+    return true;
+  }
+
+  @Override
   public long sum(long[] chosen) {
     int mark = temporary.mark();
     long[] packed = placesOf(chosen);
