@@ -100,9 +100,10 @@ public final class AnalystsCommand extends BaseCommand {
         .anyMatch(node -> node.flag("warming"))) {
       Thread.sleep(200);
     }
+    List<String> documents = trials.stream().map(Trial::document).distinct().toList();
+    Settling.awaitGuesses(client, documents);
     for (Phase phase : EnumSet.copyOf(phases)) {
       if (phase == Phase.SETTLED) {
-        List<String> documents = trials.stream().map(Trial::document).distinct().toList();
         Settling.run(client, documents, () -> askEach(client, trials), terminal);
         trials.forEach(Trial::forgetTimings);
       }
@@ -113,7 +114,7 @@ public final class AnalystsCommand extends BaseCommand {
       report(trials);
       if (phase == Phase.SETTLED
           && !trials.isEmpty()
-          && Settling.isPossible(client, trials.getFirst().document())) {
+          && Settling.isPossible(client, documents.getFirst())) {
         KeyedReport.print(client, trials, runs, terminal);
       }
     }

@@ -95,6 +95,7 @@ public final class BusyHour {
     for (int round = 0; round < options.warmups; round++) {
       idle = askInTurn(schedule.oneOfEach(), projects);
     }
+    Settling.awaitGuesses(testbed.client(), names);
     terminal.println("\n" + phase);
     if (options.alone > 0) {
       new BusyHourReport(options, idle, playAlone(schedule), List.of()).print(terminal);

@@ -40,6 +40,13 @@ final class Settling {
     }
   }
 
+  /** Waits for the builds that follow an ingest. */
+  static void awaitGuesses(SpinecutClient client, List<String> documents) {
+    if (!documents.isEmpty() && isPossible(client, documents.getFirst())) {
+      var _ = await(client, documents);
+    }
+  }
+
   static void run(SpinecutClient client, List<String> documents, Round round, Terminal terminal)
       throws IOException {
     if (documents.isEmpty() || !isPossible(client, documents.getFirst())) {

@@ -201,6 +201,11 @@ public final class CatalogView {
             ProjectionName.ownerOf(documents.getOrDefault(placement.getUploadId(), "")));
   }
 
+  /** Before format 6 it is unknown. */
+  public Optional<String> documentOf(Placement placement) {
+    return Optional.ofNullable(documents.get(placement.getUploadId())).filter(it -> !it.isEmpty());
+  }
+
   /** Whether a placement is that of a projection's build. */
   public boolean isProjection(Placement placement) {
     return ProjectionName.isHidden(documents.getOrDefault(placement.getUploadId(), ""));

@@ -135,8 +135,8 @@ class ProjectionsTest {
 
   @Test
   void automaticOnesTakeNoRoomFromUsersAndCannotUndoWhatTheyAsk() {
-    IntStream.range(0, 12).forEach(at -> add("a" + at, true));
-    assertThatThrownBy(() -> add("more", true)).hasMessageContaining("at most 12");
+    IntStream.range(0, 16).forEach(at -> add("a" + at, true));
+    assertThatThrownBy(() -> add("more", true)).hasMessageContaining("at most 16");
     assertThat(add("a0", false).getAutomatic()).isFalse();
     IntStream.range(0, 14).forEach(at -> add("u" + at, false));
     assertThatThrownBy(() -> add("more", false)).hasMessageContaining("at most 16");

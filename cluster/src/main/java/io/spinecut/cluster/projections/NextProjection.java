@@ -1,6 +1,7 @@
 package io.spinecut.cluster.projections;
 
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.query.projection.Definition;
 import java.util.List;
 import java.util.Optional;
@@ -40,9 +41,17 @@ record NextProjection(List<ProjectionEntry> known, List<String> tried, long now)
     return Optional.empty();
   }
 
-  /** One of all the narrow columns may lack a wider one, which a definition can name. */
+  /**
+   * One of all the narrow columns may lack a wider one, which a definition can name. A guess has
+   * more than is read, which slows its scans.
+   */
   private static boolean isAsNamed(ProjectionEntry entry, Definition wanted) {
-    return entry.getAutomatic() || entry.getId().equals(wanted.id());
+    return isForQueries(entry) || entry.getId().equals(wanted.id());
+  }
+
+  /** Whether queries have led to it. Only those are widened and replaced. */
+  static boolean isForQueries(ProjectionEntry entry) {
+    return entry.getAutomatic() && !ProjectionChooser.isGuess(entry);
   }
 
   private static boolean isLive(ProjectionEntry entry) {
@@ -58,7 +67,7 @@ record NextProjection(List<ProjectionEntry> known, List<String> tried, long now)
   private static Choice widened(Definition wanted, List<ProjectionEntry> alike) {
     Definition merged = wanted;
     for (ProjectionEntry entry : alike) {
-      if (entry.getAutomatic() && isLive(entry)) {
+      if (isForQueries(entry) && isLive(entry)) {
         merged =
             merged.plus(definitionOf(entry)).filter(it -> !wouldFail(it, alike)).orElse(merged);
       }
@@ -67,7 +76,7 @@ record NextProjection(List<ProjectionEntry> known, List<String> tried, long now)
     return new Choice(
         chosen,
         alike.stream()
-            .filter(it -> it.getAutomatic() && isLive(it) && chosen.includes(definitionOf(it)))
+            .filter(it -> isForQueries(it) && isLive(it) && chosen.includes(definitionOf(it)))
             .toList());
   }
 

@@ -83,7 +83,7 @@ public final class ProjectionAdvisor {
 
   /** A scan has to be slow twice in a row, since the first may have met cold code or disks. */
   private boolean isDear(UnservedQuery run, double nanosAByte) {
-    if (movedRows(run)) {
+    if (movedRows(run) || run.readGuess()) {
       return nanosAByte >= LEAST_NANOS_A_BYTE;
     }
     boolean isSlow = nanosAByte >= SLOW_NANOS_A_BYTE;
@@ -131,7 +131,7 @@ public final class ProjectionAdvisor {
     long now = System.currentTimeMillis();
     if (new NextProjection(known, tried, now).among(wanted).orElse(null)
         instanceof NextProjection.Choice(Definition definition, List<ProjectionEntry> replaced)) {
-      long nanos = run.taskNanos() + replaced.stream().mapToLong(it -> it.getQueryNanos()).sum();
+      long nanos = Math.max(1, run.taskNanos()) + replaced.stream().mapToLong(it -> it.getQueryNanos()).sum();
       if (!replaced.isEmpty() || budget.admits(known, nanos, now)) {
         var _ =
             catalog.addProjection(

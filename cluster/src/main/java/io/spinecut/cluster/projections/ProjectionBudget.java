@@ -15,7 +15,7 @@ import java.util.List;
  */
 public final class ProjectionBudget {
   /** The catalog takes a few more, so that a new one can be built and weighed against these. */
-  private static final int MOST_AUTOMATIC = 8;
+  private static final int MOST_AUTOMATIC = 12;
 
   /** With less of the budget left, a new one is likely to push another out. */
   private static final double LEAST_ROOM = 0.15;
@@ -72,7 +72,7 @@ public final class ProjectionBudget {
    */
   static List<ProjectionEntry> replaced(List<ProjectionEntry> all) {
     List<ProjectionEntry> automatic =
-        all.stream().filter(it -> it.getAutomatic() && it.getShelvedUntil() == 0).toList();
+        all.stream().filter(it -> NextProjection.isForQueries(it) && it.getShelvedUntil() == 0).toList();
     return automatic.stream()
         .filter(it -> automatic.stream().anyMatch(wider -> replaces(wider, it)))
         .toList();

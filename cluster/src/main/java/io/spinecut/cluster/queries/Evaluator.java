@@ -6,7 +6,10 @@ import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.query.ProjectedQuery;
 import io.spinecut.query.Query;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
+import java.util.UUID;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.Layout;
 import org.jspecify.annotations.Nullable;
@@ -44,4 +47,11 @@ public interface Evaluator {
 
   /** Throws a retryable error if a manifest is out of reach. */
   Opened open(String queryId, QueryVersions versions);
+
+  /** For the cluster's own small questions. It takes no hold, and fails if the version goes. */
+  default Answer runInBackground(String label, Version version, Query query, Page page) {
+    Opened opened = open(label + "/" + UUID.randomUUID(), QueryVersions.of(version));
+    opened.chargeTo(QueryService.PROJECTING_USER);
+    return opened.run(query, page, Pin.NOT_NEEDED).answer();
+  }
 }

@@ -65,6 +65,11 @@ public final class ProjectionChooser {
         VersionInfo.of(build).origin().orElseThrow().getProjection().toByteArray());
   }
 
+  /** Whether the cluster chose it before any query, with columns that none may need. */
+  public static boolean isGuess(ProjectionEntry entry) {
+    return entry.getAutomatic() && entry.getQueryNanos() == 0;
+  }
+
   /** Empty if the source is to be read. */
   public Optional<Choice> choose(Query query, Version version, Layout layout) {
     return match(known(version), query, version, layout).filter(it -> isBest(it, query, version));

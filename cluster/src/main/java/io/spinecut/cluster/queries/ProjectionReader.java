@@ -106,8 +106,10 @@ final class ProjectionReader {
       long patience = TRIAL_PATIENCE * (System.nanoTime() - startNanos);
       chooser.noteProjectedRun(query, version, taskNanos, () -> trial(source, page, patience));
     }
-    if (!isMatched) {
-      chooser.noteUnserved(new UnservedQuery(query, version, known, timeline, exchanged));
+    boolean readGuess =
+        known.stream().anyMatch(it -> ProjectionChooser.isGuess(it) && read().contains(it.getId()));
+    if (!isMatched || readGuess) {
+      chooser.noteUnserved(new UnservedQuery(query, version, known, timeline, exchanged, readGuess));
     }
   }
 

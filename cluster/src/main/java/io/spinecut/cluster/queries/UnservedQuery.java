@@ -7,7 +7,7 @@ import io.spinecut.query.Query;
 import java.util.List;
 
 /**
- * A run of a query that no projection could serve.
+ * A run of a query that no projection could serve, or only one that was guessed.
  *
  * @param known its document's projections when it began
  * @param exchanged whether workers sent rows to each other
@@ -17,7 +17,8 @@ public record UnservedQuery(
     Version version,
     List<ProjectionEntry> known,
     List<SuperstepStats> timeline,
-    boolean exchanged) {
+    boolean exchanged,
+    boolean readGuess) {
   public long taskNanos() {
     return Work.taskNanos(timeline);
   }

@@ -133,6 +133,37 @@ class AutomaticProjectionsTest {
   }
 
   @Test
+  void aMemberThatRefersToOtherRecordsGetsOneBeforeAnyQuery() {
+    var random = new Random(1);
+    store(
+        "linked",
+        IntStream.range(0, 2_000)
+            .mapToObj(at ->
+                "{\"id\":\"r%d\",\"kind\":\"k%d\",\"after\":%s,\"text\":\"%s\"}\n"
+                    .formatted(
+                        at,
+                        at % 3,
+                        at % 2 == 0 ? "null" : "\"r" + random.nextInt(2_000) + "\"",
+                        letters(random, 400)))
+            .collect(Collectors.joining()));
+    TestCluster.await(() -> !listed("linked").isEmpty());
+    JsonNode guess = settled("linked").path(0);
+    assertThat(guess.path("key").asText()).isEqualTo("id, after");
+    String join =
+        """
+        for $new in /json/_, $old in /json/_[kind != 'k0'] where $old/id = $new/after
+        group by $kind := $old/kind return [$kind, count($new)]\
+        """;
+    JsonNode reply = ask("linked", join, "");
+    assertThat(reply.at("/stats/projections")).containsExactly(guess.path("id"));
+    assertThat(reply.path("answer"))
+        .isEqualTo(ask("linked", join, "&projections=false").path("answer"));
+
+    assertThat(settled("linked")).hasSize(2);
+    assertThat(readBy("linked", join)).hasSize(1).doesNotContain(guess.path("id"));
+  }
+
+  @Test
   void aSmallDocumentGetsNone() {
     store("small", events(100, 400));
     var _ = readBy("small", USERS);

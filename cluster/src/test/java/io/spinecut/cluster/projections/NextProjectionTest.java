@@ -16,6 +16,7 @@ class NextProjectionTest {
   private static ProjectionEntry.Builder pending(String rows) {
     return ProjectionAdvisor.entryOf("doc", new Definition(rows, "k"))
         .setAutomatic(true)
+        .setQueryNanos(1)
         .setLatestVersion(1);
   }
 
@@ -45,6 +46,12 @@ class NextProjectionTest {
     assertThat(next(pending("//p[a][b]"))).isEmpty();
     assertThat(next(pending("//p[a][b]").setSourceVersion(1))).contains("//q[.]");
     assertThat(next(failed("//p[.]"))).contains("//q[.]");
+  }
+
+  @Test
+  void aGuessIsNeitherWidenedNorEnough() {
+    assertThat(next(pending("//p[a]").setQueryNanos(0))).contains("//p[b]");
+    assertThat(next(pending("//p[a][b]").setQueryNanos(0).setSourceVersion(1))).contains("//p[b]");
   }
 
   @Test

@@ -72,6 +72,12 @@ class ProjectionBudgetTest {
   }
 
   @Test
+  void aGuessGoesFirst() {
+    assertThat(excess(built("guess", 40, 999).setQueryNanos(0), built("asked", 70, 0)))
+        .containsExactly("guess");
+  }
+
+  @Test
   void aUsersOwnCountsButStays() {
     assertThat(excess(built("busy", 10, 999), built("own", 150, 0).setAutomatic(false)))
         .containsExactly("busy");
@@ -96,8 +102,8 @@ class ProjectionBudgetTest {
   }
 
   @Test
-  void onlyEightAutomaticOnesStay() {
-    var nine = IntStream.range(0, 9).mapToObj(at -> built("p" + at, 1, at));
-    assertThat(excess(nine.toArray(ProjectionEntry.Builder[]::new))).containsExactly("p0");
+  void onlyTwelveAutomaticOnesStay() {
+    var more = IntStream.range(0, 13).mapToObj(at -> built("p" + at, 1, at));
+    assertThat(excess(more.toArray(ProjectionEntry.Builder[]::new))).containsExactly("p0");
   }
 }

@@ -22,7 +22,7 @@ import java.util.Optional;
 final class Projections {
   // A document has each of these limits apart, so that no kind takes another's room.
   private static final int MOST_ASKED_FOR = 16;
-  private static final int MOST_AUTOMATIC = 12;
+  private static final int MOST_AUTOMATIC = 16;
   private static final int MOST_SHELVED = 32;
 
   private static final long SHELVED_MILLIS = Duration.ofDays(1).toMillis();

@@ -1,0 +1,97 @@
+package io.spinecut.cluster.projections;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.queries.Evaluator;
+import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.formats.Format;
+import io.spinecut.query.materialize.LikelyKeys;
+import io.spinecut.query.projection.Definition;
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds the likeliest projections to a document that has just been stored and has none. A fault may
+ * lose a guess, and then the document's queries lead to its projections.
+ */
+public final class ProjectionGuesser {
+  private static final Logger LOG = LoggerFactory.getLogger(ProjectionGuesser.class);
+
+  private static final String LEASE = "projection-guesses";
+  private static final Duration LEASE_TIME = Duration.ofSeconds(10);
+
+  private final String node;
+  private final Catalog catalog;
+  private final CatalogView view;
+  private final Evaluator evaluator;
+  private final ProjectionSettings settings;
+
+  /** The uploads that the last tick saw. */
+  private @Nullable Set<String> known;
+
+  public ProjectionGuesser(
+      String node,
+      Catalog catalog,
+      CatalogView view,
+      Evaluator evaluator,
+      ProjectionSettings settings) {
+    this.node = node;
+    this.catalog = catalog;
+    this.view = view;
+    this.evaluator = evaluator;
+    this.settings = settings;
+  }
+
+  /** For one thread. It calls the catalog only after an ingest. */
+  public void tick() {
+    if (settings.budgetPercent() == 0 || !view.hasProjections()) {
+      return;
+    }
+    List<Placement> placements = view.placements();
+    Set<String> before = known;
+    known = placements.stream().map(Placement::getUploadId).collect(Collectors.toSet());
+    List<String> documents =
+        placements.stream()
+            .filter(it -> before != null && !before.contains(it.getUploadId()))
+            .filter(it -> !it.getAppended() && !view.isProjection(it))
+            .flatMap(it -> view.documentOf(it).stream())
+            .filter(it -> view.projections(it).isEmpty())
+            .distinct()
+            .toList();
+    if (!documents.isEmpty() && catalog.acquireLease(LEASE, node, LEASE_TIME)) {
+      documents.forEach(this::guessFor);
+    }
+  }
+
+  private void guessFor(String document) {
+    try {
+      Version version = catalog.resolve(document, Conventions.LATEST, Duration.ZERO);
+      VersionInfo info = VersionInfo.of(version);
+      if (info.sourceBytes() < settings.leastBytes()) {
+        return;
+      }
+      List<Definition> guesses =
+          LikelyKeys.of(
+              Format.parse(info.format()) == Format.XML,
+              info.nodes(),
+              (query, page) ->
+                  evaluator.runInBackground("guess/" + version.getUploadId(), version, query, page));
+      for (Definition guess : guesses) {
+        var _ =
+            catalog.addProjection(
+                ProjectionAdvisor.entryOf(document, guess).setAutomatic(true).build());
+      }
+    } catch (SpinecutException e) {
+      LOG.info("no projection of {} was guessed: {}", document, e.code());
+    }
+  }
+}
