@@ -6,6 +6,7 @@ import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.projection.Relation.Scan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -226,6 +227,18 @@ public final class Ancestry {
   /** The path from an ancestor to its rows. */
   public String toRowsText() {
     return Spelling.of(Paths.joined(toRows));
+  }
+
+  /** The path from a row to its ancestor. Unless that is a fixed way up, none lies in another. */
+  public String fromRowText() {
+    return descends(toRows)
+        ? "ancestor-or-self::*[. intersect (%s)][1]".formatted(ancestorsText())
+        : String.join("/", Collections.nCopies(toRows.size(), ".."));
+  }
+
+  /** Whether ancestors may lie inside one another, since no path here reaches into another's. */
+  public boolean mayNest() {
+    return !descends(toRows) && paths.stream().noneMatch(it -> descends(Paths.steps(it)));
   }
 
   public static boolean isReserved(String name) {

@@ -149,15 +149,17 @@ final class ColumnChoice {
 
   private void requireCarriable(String rows, Ancestry ancestry) {
     String ancestors = "(" + ancestry.ancestorsText() + ")";
-    if (inquirer.holds(
-        "count(outermost(%1$s)) < count(%1$s) or exists(%1$s intersect %2$s)"
-            .formatted(ancestors, rows))) {
+    boolean areNested = nest(ancestors);
+    if (areNested && !ancestry.mayNest()) {
       throw Definition.refusal("some of %s lie inside others".formatted(ancestors));
     }
     for (Ancestry.Carried carried : ancestry.carried()) {
       left--;
+      if (areNested && nest(ancestors + "/" + carried.path())) {
+        throw tooWide(carried.path());
+      }
       String lengths =
-          "for $ancestor in outermost(%s) return string-length(%s)"
+          "for $ancestor in %s return string-length(%s)"
               .formatted(ancestors, Listing.copies("$ancestor", carried, isXml));
       if (inquirer.holds(
           "max(%1$s) > %2$d or sum(%1$s * count($ancestor/%3$s)) > %4$d * count(%5$s)"

@@ -6,16 +6,22 @@ import io.spinecut.query.projection.Projection;
 import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.query.projection.Side;
 import io.spinecut.query.projection.Total;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
- * The query that gives one side's rows in their order, by sort keys that also put them in order
- * with the other side's. Each has its key as written, the digit of its side if there are two, and
+ * The queries that give each side's rows and stand-ins, by sort keys that also put them in order
+ * with the others'. Each row has its key as written, the digit of its side if there are two, and
  * then the {@link #cells}.
  */
 record Listing(Projection projection) {
   /** The cell of a partial column that is there. */
   private static final String PRESENT = "'object'";
+
+  /** Empty for every row. A sort by a constant would be left out. */
+  private static final String NOTHING = "$row[count(.) = 0.5]/string()";
 
   /** The key of a row, unless it is null. */
   static String presentKey(String row, Side side, boolean isXml) {
@@ -35,12 +41,15 @@ record Listing(Projection projection) {
     Side side = part.side();
     if (side.totalIn(at.column()) instanceof Total total) {
       String text = projection.isXml() ? "concat('<%2$s>', %1$s, '</%2$s>')" : "string(%s)";
-      return rowOf(side) + "/" + text.formatted(total, total.columnName());
+      return "$row/" + text.formatted(total, total.columnName());
+    }
+    if (at.column().equals(Ancestry.STAND_IN)) {
+      return NOTHING;
     }
     if (side.ancestry() instanceof Ancestry ancestry && Ancestry.isReserved(at.path())) {
-      return cellOfAncestor(side, ancestry, at);
+      return cellOfAncestor("$row/" + ancestry.fromRowText(), ancestry, at);
     }
-    String path = rowOf(side) + (side.isScalar() ? "" : "/" + at.path());
+    String path = "$row" + (side.isScalar() ? "" : "/" + at.path());
     return cell(path, at.column(), "%s", projection.isXml());
   }
 
@@ -61,12 +70,18 @@ record Listing(Projection projection) {
     };
   }
 
-  private String cellOfAncestor(Side side, Ancestry ancestry, Column.Located at) {
-    if (at.column().equals(Ancestry.STAND_IN)) {
-      return "if (%s) then () else %s".formatted(isRowOf(side), PRESENT);
-    }
-    String ancestor =
-        "$row/ancestor-or-self::*[. intersect (%s)][1]".formatted(ancestry.ancestorsText());
+  /** In the places of the rows' cells. */
+  private List<String> cellsOfStandIn(Part part, Ancestry ancestry) {
+    Map<String, String> cells = new LinkedHashMap<>();
+    Column.all(part.columns())
+        .forEach(at -> {
+          boolean isOwn = !Ancestry.isReserved(at.path()) || part.side().totalIn(at.column()) != null;
+          cells.put(cell(part, at), isOwn ? NOTHING : cellOfAncestor("$row", ancestry, at));
+        });
+    return List.copyOf(cells.values());
+  }
+
+  private String cellOfAncestor(String ancestor, Ancestry ancestry, Column.Located at) {
     return ancestry.carried().stream()
         .filter(it -> at.path().startsWith(it.column().name() + "/"))
         .map(it -> copies(ancestor, it, projection.isXml()))
@@ -81,36 +96,41 @@ record Listing(Projection projection) {
     return "%s/(%s)".formatted(ancestor, cell(carried.path(), column, among, isXml));
   }
 
-  private static String isRowOf(Side side) {
-    return "exists($row intersect (%s))".formatted(side.rowsText());
-  }
-
-  /** A column may be wide or repeated in a stand-in. */
-  private static String rowOf(Side side) {
-    return side.ancestry() == null ? "$row" : "$row[. intersect (%s)]".formatted(side.rowsText());
-  }
-
-  /** Its rows and stand-ins. */
-  private static String listed(Side side) {
-    return side.ancestry() instanceof Ancestry it
-        ? "%s | (%s)[empty(%s)]".formatted(side.rowsText(), it.ancestorsText(), it.toRowsText())
-        : side.rowsText();
+  /** Of those that have nothing to carry, which may be most nodes, one stands for all. */
+  private static String standIns(Ancestry ancestry) {
+    String childless = "(%s)[empty(%s)]".formatted(ancestry.ancestorsText(), ancestry.toRowsText());
+    String carries =
+        ancestry.carried().stream()
+            .map(it -> "exists(" + it.path() + ")")
+            .collect(Collectors.joining(" or "));
+    return "%1$s[%2$s] | (%1$s[not(%2$s)])[1]".formatted(childless, carries);
   }
 
   /**
    * @param ofNumbers whether the keys are JSON numbers
    */
-  String text(int index, boolean ofNumbers) {
+  List<String> texts(int index, boolean ofNumbers) {
     Part part = projection.parts().get(index);
     Side side = part.side();
     boolean isXml = projection.isXml();
-    String written = writtenKey(rowOf(side), side, isXml);
-    String order = ofNumbers ? presentKey(rowOf(side), side, isXml) + "/number()" : written;
+    String written = writtenKey("$row", side, isXml);
+    String order = ofNumbers ? presentKey("$row", side, isXml) + "/number()" : written;
     String digit = projection.parts().size() == 1 ? "" : ", '" + index + "'";
+    if (!(side.ancestry() instanceof Ancestry ancestry)) {
+      return List.of(text(side.rowsText(), order + digit, written + digit, cells(part)));
+    }
     // A group takes the columns of its key from its first row, which a stand-in lacks.
-    String rowsFirst = side.ancestry() == null ? "" : ", not(%s)".formatted(isRowOf(side));
-    return "for $row in (%s) order by %s%s%s return [%s%s,\n%s]"
-        .formatted(
-            listed(side), order, digit, rowsFirst, written, digit, String.join(",\n", cells(part)));
+    return List.of(
+        text(side.rowsText(), order + digit + ", 'a'", written + digit, cells(part)),
+        text(
+            standIns(ancestry),
+            NOTHING + digit + ", 'b'",
+            NOTHING + digit,
+            cellsOfStandIn(part, ancestry)));
+  }
+
+  private static String text(String rows, String order, String head, List<String> cells) {
+    return "for $row in (%s) order by %s return [%s,\n%s]"
+        .formatted(rows, order, head, String.join(",\n", cells));
   }
 }

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * How one version's projection is built.
  *
  * @param projection its groups are of any size, until they have been {@link #counted}
- * @param listings one for each side. Their rows, merged, are what {@link ProjectionText} takes
+ * @param listings of each side. Their rows, merged, are what {@link ProjectionText} takes
  */
 public record ProjectionPlan(Projection projection, List<Query> listings) {
   /**
@@ -46,8 +46,9 @@ public record ProjectionPlan(Projection projection, List<Query> listings) {
     return new ProjectionPlan(
         projection,
         IntStream.range(0, parts.size())
-            .mapToObj(at -> Query.parse(new Listing(projection).text(at, survey.holdsNumbers())))
-            .map(listing -> Subtrees.allDeclaring(listing, declaring))
+            .mapToObj(at -> new Listing(projection).texts(at, survey.holdsNumbers()))
+            .flatMap(List::stream)
+            .map(text -> Subtrees.allDeclaring(Query.parse(text), declaring))
             .toList());
   }
 

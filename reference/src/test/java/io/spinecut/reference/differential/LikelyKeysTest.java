@@ -48,7 +48,7 @@ class LikelyKeysTest {
     assertThat(guesses(text, 1_000_000))
         .satisfiesExactly(
             it -> assertThat(it).startsWith("/all/posts/p[n], ").endsWith(" by @id, @to"),
-            it -> assertThat(it).isEqualTo("/all/posts/p[@id][@to][n] by by/@name"));
+            it -> assertThat(it).isEqualTo("/all/posts/p[n][@id][@to] by by/@name"));
     assertThat(guesses(text, 1)).hasSize(1);
   }
 

@@ -101,6 +101,8 @@ class ProjectionsTest {
             _ -> key.getLast(),
             "u",
             _ -> isXml ? "@u" : "u",
+            "kids",
+            _ -> isXml ? "p" : "kids/_",
             "lines",
             _ -> isXml ? "line" : "lines/_",
             "tag",
