@@ -30,6 +30,7 @@ import io.spinecut.cluster.projections.LostBuilds;
 import io.spinecut.cluster.projections.ProjectionAdvisor;
 import io.spinecut.cluster.projections.ProjectionBudget;
 import io.spinecut.cluster.projections.ProjectionBuilder;
+import io.spinecut.cluster.projections.ProjectionGuesser;
 import io.spinecut.cluster.projections.ProjectionSettings;
 import io.spinecut.cluster.queries.AnswerHomes;
 import io.spinecut.cluster.queries.Evaluator;
@@ -72,6 +73,7 @@ final class Coordinator {
   /** This is also how long a revoked token may still be accepted. */
   private static final Duration REFRESH = Duration.ofMillis(200);
 
+  private static final Duration GUESSES = Duration.ofSeconds(1);
   private static final Duration UPKEEP = Duration.ofSeconds(5);
   private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(5);
 
@@ -191,6 +193,8 @@ final class Coordinator {
     var builder = new ProjectionBuilder(config.id(), catalog, view, derivations);
     parts.add(new Chore("projections", REFRESH, REFRESH, builder::tick));
     parts.add(new Chore("projection-advice", REFRESH, REFRESH, advisor::advise));
+    var guesser = new ProjectionGuesser(config.id(), catalog, view, this::open, projecting);
+    parts.add(new Chore("projection-guesses", Duration.ZERO, GUESSES, guesser::tick));
     parts.add(new Chore("projection-uses", UPKEEP, UPKEEP, () -> projections.reportUses(catalog)));
     parts.add(new Chore("projection-budget", UPKEEP, UPKEEP, budget::enforce));
     var lost = new LostBuilds(catalog, view, inspector::latest);

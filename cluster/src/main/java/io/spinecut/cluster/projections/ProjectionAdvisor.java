@@ -131,7 +131,9 @@ public final class ProjectionAdvisor {
     long now = System.currentTimeMillis();
     if (new NextProjection(known, tried, now).among(wanted).orElse(null)
         instanceof NextProjection.Choice(Definition definition, List<ProjectionEntry> replaced)) {
-      long nanos = Math.max(1, run.taskNanos()) + replaced.stream().mapToLong(it -> it.getQueryNanos()).sum();
+      long nanos =
+          Math.max(1, run.taskNanos())
+              + replaced.stream().mapToLong(it -> it.getQueryNanos()).sum();
       if (!replaced.isEmpty() || budget.admits(known, nanos, now)) {
         var _ =
             catalog.addProjection(

@@ -72,7 +72,9 @@ public final class ProjectionBudget {
    */
   static List<ProjectionEntry> replaced(List<ProjectionEntry> all) {
     List<ProjectionEntry> automatic =
-        all.stream().filter(it -> NextProjection.isForQueries(it) && it.getShelvedUntil() == 0).toList();
+        all.stream()
+            .filter(it -> NextProjection.isForQueries(it) && it.getShelvedUntil() == 0)
+            .toList();
     return automatic.stream()
         .filter(it -> automatic.stream().anyMatch(wider -> replaces(wider, it)))
         .toList();

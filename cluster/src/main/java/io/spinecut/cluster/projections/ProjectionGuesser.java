@@ -84,7 +84,8 @@ public final class ProjectionGuesser {
               Format.parse(info.format()) == Format.XML,
               info.nodes(),
               (query, page) ->
-                  evaluator.runInBackground("guess/" + version.getUploadId(), version, query, page));
+                  evaluator.runInBackground(
+                      "guess/" + version.getUploadId(), version, query, page));
       for (Definition guess : guesses) {
         var _ =
             catalog.addProjection(

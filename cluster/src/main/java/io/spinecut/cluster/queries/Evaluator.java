@@ -1,17 +1,17 @@
 package io.spinecut.cluster.queries;
 
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.exchange.Exchanger;
 import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.query.ProjectedQuery;
 import io.spinecut.query.Query;
-import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
-import java.util.UUID;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.Layout;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Gets a query's versions ready. */

@@ -109,7 +109,8 @@ final class ProjectionReader {
     boolean readGuess =
         known.stream().anyMatch(it -> ProjectionChooser.isGuess(it) && read().contains(it.getId()));
     if (!isMatched || readGuess) {
-      chooser.noteUnserved(new UnservedQuery(query, version, known, timeline, exchanged, readGuess));
+      chooser.noteUnserved(
+          new UnservedQuery(query, version, known, timeline, exchanged, readGuess));
     }
   }
 

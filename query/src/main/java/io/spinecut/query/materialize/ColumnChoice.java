@@ -124,15 +124,18 @@ final class ColumnChoice {
     return Definition.refusal(path + " is too long to be copied to each row");
   }
 
+  /** The size of each of some nodes. */
+  private static String bytesOf(String nodes, boolean hasChildren) {
+    return hasChildren
+        ? "%s/(string-length(string(.)) + %d * count(.//*))".formatted(nodes, BYTES_PER_NODE)
+        : nodes + "/string-length(string(.))";
+  }
+
   private boolean fits(String members, boolean hasChildren) {
-    String bytes =
-        hasChildren
-            ? "%s/(string-length(string(.)) + %d * count(.//*))".formatted(members, BYTES_PER_NODE)
-            : members + "/string-length(string(.))";
     return !inquirer.holds(
         "avg(%1$s) > %2$d or max(%1$s) > %3$d"
             .formatted(
-                bytes,
+                bytesOf(members, hasChildren),
                 hasChildren ? MOST_MEAN_NAMED_BYTES : MOST_MEAN_TEXT_BYTES,
                 MOST_NAMED_BYTES));
   }
@@ -149,22 +152,27 @@ final class ColumnChoice {
 
   private void requireCarriable(String rows, Ancestry ancestry) {
     String ancestors = "(" + ancestry.ancestorsText() + ")";
-    boolean areNested = nest(ancestors);
-    if (areNested && !ancestry.mayNest()) {
+    if (!ancestry.mayNest() && nest(ancestors)) {
       throw Definition.refusal("some of %s lie inside others".formatted(ancestors));
     }
     for (Ancestry.Carried carried : ancestry.carried()) {
       left--;
-      if (areNested && nest(ancestors + "/" + carried.path())) {
-        throw tooWide(carried.path());
-      }
-      String lengths =
-          "for $ancestor in %s return string-length(%s)"
-              .formatted(ancestors, Listing.copies("$ancestor", carried, isXml));
-      if (inquirer.holds(
-          "max(%1$s) > %2$d or sum(%1$s * count($ancestor/%3$s)) > %4$d * count(%5$s)"
-              .formatted(
-                  lengths, MOST_BYTES, ancestry.toRowsText(), MOST_MEAN_NAMED_BYTES, rows))) {
+      String nodes = ancestors + "/" + carried.path();
+      boolean hasChildren = inquirer.holds("exists(%s/*)".formatted(nodes));
+      String copies =
+          (carried.isDistinct() ? "count(distinct-values(%s/string()))" : "count(%s)")
+              .formatted(carried.path());
+      if ((hasChildren && nest(nodes))
+          || inquirer.holds(
+              "sum(%s/(%s * count(%s))) * avg(%s) > %d * count(%s)"
+                  .formatted(
+                      ancestors,
+                      copies,
+                      ancestry.toRowsText(),
+                      bytesOf(nodes, hasChildren),
+                      MOST_MEAN_NAMED_BYTES,
+                      rows))
+          || inquirer.holds("max(%s) > %d".formatted(bytesOf(nodes, hasChildren), MOST_BYTES))) {
         throw tooWide(carried.path());
       }
     }

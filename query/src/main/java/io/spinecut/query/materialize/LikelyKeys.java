@@ -62,7 +62,8 @@ public final class LikelyKeys {
       if (!guesses.isEmpty() && (left < 0 || guesses.size() == MOST_GUESSES)) {
         break;
       }
-      String rows = sample.rows() + "[" + (columns.isEmpty() ? "." : String.join("][", columns)) + "]";
+      String rows =
+          sample.rows() + "[" + (columns.isEmpty() ? "." : String.join("][", columns)) + "]";
       guesses.add(
           new Definition(
               sides.stream().map(_ -> rows).collect(Collectors.joining(", ")),

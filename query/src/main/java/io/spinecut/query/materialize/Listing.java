@@ -75,7 +75,8 @@ record Listing(Projection projection) {
     Map<String, String> cells = new LinkedHashMap<>();
     Column.all(part.columns())
         .forEach(at -> {
-          boolean isOwn = !Ancestry.isReserved(at.path()) || part.side().totalIn(at.column()) != null;
+          boolean isOwn =
+              !Ancestry.isReserved(at.path()) || part.side().totalIn(at.column()) != null;
           cells.put(cell(part, at), isOwn ? NOTHING : cellOfAncestor("$row", ancestry, at));
         });
     return List.copyOf(cells.values());
@@ -90,7 +91,7 @@ record Listing(Projection projection) {
   }
 
   /** The text of what is carried from one ancestor. */
-  static String copies(String ancestor, Ancestry.Carried carried, boolean isXml) {
+  private static String copies(String ancestor, Ancestry.Carried carried, boolean isXml) {
     String among = carried.isDistinct() ? "distinct-values(%s)" : "%s";
     Column column = carried.column().members().getFirst();
     return "%s/(%s)".formatted(ancestor, cell(carried.path(), column, among, isXml));

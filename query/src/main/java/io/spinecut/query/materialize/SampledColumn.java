@@ -61,22 +61,23 @@ record SampledColumn(String path, List<String> values) {
 
   /** Numbers are taken for amounts, unless their name says otherwise, and phrases for titles. */
   boolean mayNameSomething() {
-    return mayBeKey() && values.stream().noneMatch(it -> it.contains(" ")) && (!hasIntegers() || NAME_OF_ID.matcher(path).matches());
+    return mayBeKey()
+        && values.stream().noneMatch(it -> it.contains(" "))
+        && (!hasIntegers() || NAME_OF_ID.matcher(path).matches());
   }
 
   /** Some of its values, to look for in the whole document. */
   List<String> probes() {
-    return values.stream()
-        .distinct()
-        .filter(WORD.asMatchPredicate())
-        .limit(MOST_PROBES)
-        .toList();
+    return values.stream().distinct().filter(WORD.asMatchPredicate()).limit(MOST_PROBES).toList();
   }
 
   /** Whether its values look like those of another. Small amounts are among dense IDs too. */
   boolean resembles(SampledColumn id) {
     return hasIntegers() || id.hasIntegers()
-        ? hasIntegers() && id.hasIntegers() && 8 * largest() >= id.largest() && largest() <= 2 * id.largest()
+        ? hasIntegers()
+            && id.hasIntegers()
+            && 8 * largest() >= id.largest()
+            && largest() <= 2 * id.largest()
         : 2 * meanLength() >= id.meanLength() && meanLength() <= 2 * id.meanLength();
   }
 
