@@ -2,6 +2,7 @@ package io.spinecut.cluster.projections;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
@@ -29,6 +30,9 @@ public final class ProjectionGuesser {
   private static final String LEASE = "projection-guesses";
   private static final Duration LEASE_TIME = Duration.ofSeconds(10);
 
+  /** Records with many keys don't shrink by more. */
+  private static final int MOST_COMPRESSION = 50;
+
   private final String node;
   private final Catalog catalog;
   private final CatalogView view;
@@ -51,7 +55,7 @@ public final class ProjectionGuesser {
     this.settings = settings;
   }
 
-  /** For one thread. It calls the catalog only after an ingest. */
+  /** For one thread. It calls the catalog only after a large ingest. */
   public void tick() {
     if (settings.budgetPercent() == 0 || !view.hasProjections()) {
       return;
@@ -62,7 +66,7 @@ public final class ProjectionGuesser {
     List<String> documents =
         placements.stream()
             .filter(it -> before != null && !before.contains(it.getUploadId()))
-            .filter(it -> !it.getAppended() && !view.isProjection(it))
+            .filter(it -> !it.getAppended() && !view.isProjection(it) && mayBeLarge(it))
             .flatMap(it -> view.documentOf(it).stream())
             .filter(it -> view.projections(it).isEmpty())
             .distinct()
@@ -70,6 +74,11 @@ public final class ProjectionGuesser {
     if (!documents.isEmpty() && catalog.acquireLease(LEASE, node, LEASE_TIME)) {
       documents.forEach(this::guessFor);
     }
+  }
+
+  private boolean mayBeLarge(Placement placement) {
+    long stored = placement.getGroupsList().stream().mapToLong(Group::getBytes).sum();
+    return stored * MOST_COMPRESSION >= settings.leastBytes();
   }
 
   private void guessFor(String document) {
