@@ -1,6 +1,7 @@
 package io.spinecut.tree;
 
 import io.spinecut.tree.memory.Heap;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -86,6 +87,30 @@ public final class Needle implements WordTest {
   @Override
   public boolean isOnlyWords() {
     return !isAnyCase();
+  }
+
+  @Override
+  public boolean isByTerm() {
+    return Terms.isWithinOne(word);
+  }
+
+  @Override
+  public boolean tellsApart(char one, char other) {
+    String text = new String(word, StandardCharsets.UTF_8);
+    // A word that cuts a character may hold some bytes of either.
+    return isAnyCase() || text.chars().anyMatch(it -> it == one || it == other || it == '\uFFFD');
+  }
+
+  /** Some of its bytes. */
+  public Needle part(int from, int to) {
+    return new Needle(new Slice().set(word, from, to), isAnyCase());
+  }
+
+  /** Whether it occurs so many bytes into a text. */
+  boolean isAt(Slice text, int offset) {
+    return offset >= 0
+        && offset + part.length <= text.length()
+        && occursAt(text.bytes(), text.start() + offset);
   }
 
   @Override

@@ -16,6 +16,28 @@ public interface WordTest extends Predicate<Slice> {
     return false;
   }
 
+  /** Whether a value passes just if one of its {@link Terms} would. */
+  default boolean isByTerm() {
+    return false;
+  }
+
+  /** Tests of {@link Terms}. For each of them, a value that passes has a term which does. */
+  default List<WordTest> termTests() {
+    return isByTerm() ? List.of(this) : Terms.testsFor(words());
+  }
+
+  /**
+   * The same test, for values that are {@linkplain Terms#isPlain plain}. Its words may be longer.
+   */
+  default WordTest onPlainText() {
+    return this;
+  }
+
+  /** False only if putting one character in place of the other never changes the outcome. */
+  default boolean tellsApart(char one, char other) {
+    return true;
+  }
+
   /** The words that a test asks for, if it says. */
   static List<Needle> wordsOf(Predicate<Slice> test) {
     return test instanceof WordTest sought ? sought.words() : List.of();
@@ -23,9 +45,7 @@ public interface WordTest extends Predicate<Slice> {
 
   /** The test for having one of some words. */
   static WordTest anyOf(List<Needle> words) {
-    return words.size() == 1
-        ? words.getFirst()
-        : of(words, text -> words.stream().anyMatch(word -> word.test(text)));
+    return words.size() == 1 ? words.getFirst() : new AnyWord(words);
   }
 
   /** A test with words that every value has which passes it. */

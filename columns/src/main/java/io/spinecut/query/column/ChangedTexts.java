@@ -2,10 +2,12 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.TextChange;
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bytes;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ChangedTexts extends Texts {
   private static final int ROOM_BYTES = 4096;
   private static final int STRINGS_AT_ONCE = 512;
+
+  private static final Needle CAPITAL_SIGMA = new Needle(Slice.of("Σ"));
 
   private final Texts source;
   private final TextChange change;
@@ -57,12 +61,63 @@ final class ChangedTexts extends Texts {
 
   @Override
   public void retain(Predicate<Slice> test, long[] rows) {
-    Slice own = new Slice();
     source.retain(
-        WordTest.of(
-            change.wordsBefore(WordTest.wordsOf(test)),
-            value -> test.test(changeBriefly(own.set(value.bytes(), value.start(), value.end())))),
+        new Before(test instanceof WordTest known ? known : WordTest.of(List.of(), test), false),
         rows);
+  }
+
+  /** The test of the strings whose results pass another. */
+  private final class Before implements WordTest {
+    private final WordTest after;
+    private final boolean isPlain;
+    private final List<Needle> words;
+    private final Slice own = new Slice();
+
+    Before(WordTest after, boolean isPlain) {
+      this.after = after;
+      this.isPlain = isPlain;
+      words = isPlain ? change.plainWordsBefore(after.words()) : change.wordsBefore(after.words());
+    }
+
+    /** A change of case leaves plain text plain. */
+    @Override
+    public WordTest onPlainText() {
+      return change.keepsTerms() ? new Before(after.onPlainText(), true) : this;
+    }
+
+    @Override
+    public List<Needle> words() {
+      return words;
+    }
+
+    @Override
+    public boolean test(Slice value) {
+      return after.test(changeBriefly(own.set(value.bytes(), value.start(), value.end())));
+    }
+
+    @Override
+    public boolean isByTerm() {
+      return change.keepsTerms() && after.isByTerm() && !heedsSigma(after);
+    }
+
+    @Override
+    public List<WordTest> termTests() {
+      return change.keepsTerms()
+          ? after.termTests().stream().map(this::ofTerm).toList()
+          : WordTest.super.termTests();
+    }
+
+    /** The lower case of a capital sigma may depend on the terms beside it. */
+    private WordTest ofTerm(WordTest test) {
+      Before changed = new Before(test, isPlain);
+      return heedsSigma(test)
+          ? WordTest.of(List.of(), term -> CAPITAL_SIGMA.test(term) || changed.test(term))
+          : changed;
+    }
+  }
+
+  private static boolean heedsSigma(WordTest test) {
+    return test.tellsApart('σ', 'ς');
   }
 
   @Override

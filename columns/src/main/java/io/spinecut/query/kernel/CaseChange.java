@@ -50,6 +50,18 @@ enum CaseChange implements TextChange {
   }
 
   @Override
+  public boolean keepsTerms() {
+    return true;
+  }
+
+  @Override
+  public List<Needle> plainWordsBefore(List<Needle> words) {
+    return this == LOWER
+        ? Needle.stretches(words, true, (word, at) -> word[at] >= 0)
+        : wordsBefore(words);
+  }
+
+  @Override
   public List<Needle> wordsBefore(List<Needle> words) {
     return Needle.stretches(words, true, this::comesOnlyFromAscii);
   }

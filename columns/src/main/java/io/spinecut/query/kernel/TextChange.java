@@ -2,6 +2,7 @@ package io.spinecut.query.kernel;
 
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.Terms;
 import java.util.List;
 
 /** A pure function of one string, which threads may share. */
@@ -32,6 +33,18 @@ public interface TextChange {
   /** Words of which a string has one, if its result has one of those given. Empty if unknown. */
   default List<Needle> wordsBefore(List<Needle> words) {
     return List.of();
+  }
+
+  /** The same for a string that is {@linkplain Terms#isPlain plain}. */
+  default List<Needle> plainWordsBefore(List<Needle> words) {
+    return wordsBefore(words);
+  }
+
+  /**
+   * Whether it changes each of a string's {@link Terms} by itself into one, bar the final sigma.
+   */
+  default boolean keepsTerms() {
+    return false;
   }
 
   default String apply(String text) {

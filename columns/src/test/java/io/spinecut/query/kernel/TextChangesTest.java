@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.Terms;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -50,8 +51,18 @@ class TextChangesTest {
             assertThat(change.wordsBefore(sought))
                 .as(own)
                 .allMatch(word -> word.test(Slice.of("-" + own + "-")));
+            assertThat(
+                    Terms.isPlain(Slice.of(own))
+                        ? change.plainWordsBefore(sought)
+                        : sought.subList(0, 0))
+                .as(own)
+                .allMatch(word -> word.test(Slice.of("-" + own + "-")));
           }
         }
+        assertThat(changed.codePoints()).as(own).allMatch(Terms::isLetter);
+        assertThat(!Terms.isPlain(Slice.of(own)) || Terms.isPlain(Slice.of(changed)))
+            .as(own)
+            .isTrue();
       }
     }
   }

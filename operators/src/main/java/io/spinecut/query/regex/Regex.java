@@ -3,11 +3,13 @@ package io.spinecut.query.regex;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.Terms;
 import io.spinecut.tree.WordTest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A pattern, and the test of whether a text has a match. Threads may share it. */
@@ -43,6 +45,9 @@ public final class Regex implements WordTest {
   /** The length of the one word, if the pattern is nothing else, and otherwise 0. */
   final int literalBytes;
 
+  private final boolean isByTerm;
+  private final List<Needle> plainWords;
+
   /** Refuses a pattern that is malformed or too large. */
   public Regex(String pattern, Flags flags) {
     this.pattern = pattern;
@@ -57,14 +62,51 @@ public final class Regex implements WordTest {
     sets = reader.sets();
     forward = Program.searching(term, flags.multiline());
     boolean anyCase = flags.anyCase();
-    List<String> required = RequiredWords.of(term, anyCase);
-    words = required.stream().map(word -> new Needle(Slice.of(word), anyCase)).toList();
+    List<String> required = RequiredWords.of(term, anyCase, /* isPlain= */ false);
+    words = needles(required);
+    plainWords = anyCase ? needles(RequiredWords.of(term, anyCase, /* isPlain= */ true)) : words;
     String word = required.size() == 1 && !anyCase ? required.getFirst() : "";
     boolean isWord =
         term instanceof Term.Sequence(List<Term> terms)
             && terms.stream().allMatch(Term.One.class::isInstance)
             && terms.size() == word.codePointCount(0, word.length());
     literalBytes = isWord ? Slice.of(word).length() : 0;
+    isByTerm =
+        !term.mayBeEmpty()
+            && !term.looksAround()
+            && IntStream.range(0, Automaton.ASCII)
+                .allMatch(it -> Terms.isLetter(it) || sets.stream().noneMatch(set -> set.test(it)));
+  }
+
+  private List<Needle> needles(List<String> required) {
+    return required.stream().map(word -> new Needle(Slice.of(word), flags.anyCase())).toList();
+  }
+
+  @Override
+  public WordTest onPlainText() {
+    return flags.anyCase() ? new OnPlainText() : this;
+  }
+
+  private final class OnPlainText implements WordTest {
+    @Override
+    public List<Needle> words() {
+      return plainWords;
+    }
+
+    @Override
+    public boolean isByTerm() {
+      return isByTerm;
+    }
+
+    @Override
+    public boolean test(Slice text) {
+      return Regex.this.test(text);
+    }
+
+    @Override
+    public boolean tellsApart(char one, char other) {
+      return Regex.this.tellsApart(one, other);
+    }
   }
 
   private static void requireSmall(boolean isSmall) {
@@ -89,6 +131,11 @@ public final class Regex implements WordTest {
   @Override
   public boolean isOnlyWords() {
     return literalBytes > 0;
+  }
+
+  @Override
+  public boolean isByTerm() {
+    return isByTerm;
   }
 
   @Override
@@ -128,10 +175,12 @@ public final class Regex implements WordTest {
     return forward.size() <= MAX_SUMMARIZED_INSTRUCTIONS;
   }
 
-  /** Whether putting one character in place of the other can change what matches. */
+  @Override
   public boolean tellsApart(char one, char other) {
-    Alphabet alphabet = new Alphabet(sets);
-    return alphabet.symbol(one) != alphabet.symbol(other);
+    return one != other
+        && (one == '\n'
+            || other == '\n'
+            || sets.stream().anyMatch(set -> set.test(one) != set.test(other)));
   }
 
   /** Tells apart every two patterns that differ. */

@@ -1,5 +1,6 @@
 package io.spinecut.query.regex;
 
+import io.spinecut.tree.Terms;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,14 +21,20 @@ final class RequiredWords {
           .thenComparingInt(RequiredWords::shortest);
 
   private final boolean anyCase;
+  private final boolean isPlain;
 
-  private RequiredWords(boolean anyCase) {
+  private RequiredWords(boolean anyCase, boolean isPlain) {
+    this.isPlain = isPlain;
     this.anyCase = anyCase;
   }
 
-  /** Empty if no words are known. With {@code anyCase} they vary only in the case of ASCII. */
-  static List<String> of(Term term, boolean anyCase) {
-    return new RequiredWords(anyCase).find(term);
+  /**
+   * Empty if no words are known. With {@code anyCase} they vary only in the case of ASCII.
+   *
+   * @param isPlain whether the text is known to be {@linkplain Terms#isPlain plain}
+   */
+  static List<String> of(Term term, boolean anyCase, boolean isPlain) {
+    return new RequiredWords(anyCase, isPlain).find(term);
   }
 
   private List<String> find(Term term) {
@@ -52,7 +59,7 @@ final class RequiredWords {
       if (!(term instanceof Term.One one)) {
         word.setLength(0);
         candidates.add(find(term));
-      } else if (!isPlain(one.literal())) {
+      } else if (!isFixed(one.literal())) {
         word.setLength(0);
       } else if (word.length() < LONGEST) {
         candidates.add(List.of(word.appendCodePoint(one.literal()).toString()));
@@ -62,10 +69,12 @@ final class RequiredWords {
   }
 
   /** The Kelvin sign, the long s and the dotless i are cases of k, s and i. */
-  private boolean isPlain(int literal) {
+  private boolean isFixed(int literal) {
     return literal >= 0
         && Character.getType(literal) != Character.SURROGATE
-        && (!anyCase || CaseVariants.of(literal).allMatch(it -> it < Automaton.ASCII));
+        && (!anyCase
+            || (literal < Automaton.ASCII
+                && (isPlain || CaseVariants.of(literal).allMatch(it -> it < Automaton.ASCII))));
   }
 
   private static int shortest(List<String> words) {

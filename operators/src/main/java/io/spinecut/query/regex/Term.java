@@ -49,6 +49,18 @@ sealed interface Term {
     };
   }
 
+  /** Whether a match depends on the characters beside it. */
+  default boolean looksAround() {
+    return switch (this) {
+      case One _ -> false;
+      case Anchor _, WordEdge _ -> true;
+      case Group group -> group.term.looksAround();
+      case Sequence(List<Term> terms) -> terms.stream().anyMatch(it -> it.looksAround());
+      case Choice(List<Term> terms) -> terms.stream().anyMatch(it -> it.looksAround());
+      case Repeat repeat -> repeat.term.looksAround();
+    };
+  }
+
   /** Whether it has the group of some number, and inside no other. */
   default boolean hasOutermost(int number) {
     return switch (this) {

@@ -13,7 +13,8 @@ import io.spinecut.tree.bits.Scratch;
  * <p>The directory starts with the number of blocks and of those planes. Then it has two ints for
  * each block, and for their end: the first string, and where the part starts.
  */
-abstract sealed class BlockedStrings extends StringList permits PackedStrings, SlicedStrings {
+abstract sealed class BlockedStrings extends StringList
+    permits PackedStrings, SlicedStrings, CodedStrings {
   final int blocks;
   private final int lengthBits;
   private final byte[] directory;

@@ -9,6 +9,7 @@ import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.SymbolKernels;
 import io.spinecut.tree.file.Packing;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the form of a {@link StringList}, and writes it. */
@@ -34,6 +35,23 @@ public final class ListWriter {
   private static final int SAMPLE_BYTES = 4 << 10;
   private static final int SAMPLE_STRINGS = 8;
 
+  /** A block of {@link CodedStrings} then takes about as long to read as a sliced one. */
+  private static final int CODED_BLOCK_BYTES = 4_800;
+
+  /** The gram filter's share of a sliced text. */
+  private static final double FILTER_SHARE = 256.0 / SLICED_BLOCK_BYTES;
+
+  /** Prose has strings of at least this length on average, and so many bytes in all. */
+  private static final int PROSE_STRING_BYTES = 64;
+
+  private static final int PROSE_BYTES = 32 << 10;
+
+  /** With a word index, a list may take this many times the bytes that it would without. */
+  private static final double MOST_GROWTH = 1.12;
+
+  /** No index fits beside a text that packs to less than this share. */
+  private static final double LEAST_SHARE = 0.15;
+
   /** LZ4 repays its time if it brings the sample down to this share of an alphabet's size. */
   private static final double WORTHWHILE = 0.7;
 
@@ -42,6 +60,9 @@ public final class ListWriter {
   private final ByteWriter unpacked = new ByteWriter();
   private final PlaneWriter planes = new PlaneWriter();
   private final GramFilter.Builder grams = new GramFilter.Builder();
+  private final TermCutter cutter = new TermCutter();
+  private final CodeWriter coder = new CodeWriter();
+  private final IndexWriter indexer = new IndexWriter(cutter);
   private long[] escapes = {};
   private int[] codePoints = {};
 
@@ -64,68 +85,200 @@ public final class ListWriter {
         sliced && grid.write(strings, out, directory)
             ? StringList.Form.GRID
             : writeBlocks(strings, sliced, out);
+    return finish(form, out);
+  }
+
+  /** Writes a vocabulary, which is never measured. */
+  Written writeTerms(StringPile terms, PartWriter out) {
+    directory.clear();
+    return finish(writeText(terms, alphabetFor(terms), /* isMeasured= */ false, out), out);
+  }
+
+  private Written finish(StringList.Form form, PartWriter out) {
     out.writePart(directory.array(), 0, directory.size());
     return new Written(form, directory.size());
   }
 
+  private static boolean areShort(StringPile strings) {
+    return strings.totalBytes() < (long) LONG_STRING_BYTES * strings.size();
+  }
+
+  private static int packedBlockBytes(StringPile strings) {
+    return areShort(strings) ? LZ4_BLOCK_BYTES : ZSTD_BLOCK_BYTES;
+  }
+
   private StringList.Form writeBlocks(StringPile strings, boolean sliced, PartWriter out) {
-    boolean areShort = strings.totalBytes() < (long) LONG_STRING_BYTES * strings.size();
-    Alphabet alphabet = sliced && areShort ? alphabetFor(strings) : null;
-    cut(
-        strings,
-        alphabet != null ? SLICED_BLOCK_BYTES : areShort ? LZ4_BLOCK_BYTES : ZSTD_BLOCK_BYTES);
-    int longest = countCodePoints(strings);
-    directory.writeVarint(blocks);
-    directory.writeVarint(Planes.bitsFor(longest));
-    writeEachBlock(strings, alphabet, areShort, out);
-    if (blocks > 1) {
-      int start = out.body().size();
-      planes.write(
-          codePoints, strings.size(), 0, PlaneWriter.lowest(Planes.bitsFor(longest)), out.body());
-      out.endPart(start);
+    Alphabet.Choice choice = sliced && areShort(strings) ? alphabetFor(strings) : null;
+    boolean isProse =
+        strings.totalBytes() >= Math.max(PROSE_BYTES, (long) PROSE_STRING_BYTES * strings.size());
+    if (sliced && isProse && choice != null && writeIndexed(strings, choice, out)) {
+      return StringList.Form.INDEXED;
     }
-    if (alphabet == null) {
+    if (sliced && isProse && choice == null && writeCoded(strings, out)) {
+      return StringList.Form.CODED;
+    }
+    return writeText(strings, choice, /* isMeasured= */ true, out);
+  }
+
+  /** Lists as many terms as there is room for, the commonest first. False if that is none. */
+  private boolean writeIndexed(StringPile strings, Alphabet.Choice choice, PartWriter out) {
+    if (!cutter.cut(strings)) {
+      return false;
+    }
+    indexer.count(strings);
+    double room = (MOST_GROWTH - 1) * (choice.share() + FILTER_SHARE) * strings.totalBytes();
+    boolean isComplete = indexer.bytes(1) <= room + FILTER_SHARE * strings.totalBytes();
+    int fewest = 1;
+    while (!isComplete && fewest <= strings.size() && indexer.bytes(fewest) > room) {
+      fewest *= 2;
+    }
+    if (!indexer.list(fewest, term -> term)) {
+      return false;
+    }
+    int base = out.body().size();
+    cut(strings, SLICED_BLOCK_BYTES);
+    grams.begin(blocks);
+    writeEachBlock(
+        strings,
+        /* isMeasured= */ true,
+        out,
+        block -> {
+          writeSliced(strings, block, choice.alphabet(), out.body());
+          ByteWriter rare = indexer.add(firsts[block], firsts[block + 1]);
+          grams.add(rare.array(), 0, rare.size());
+        });
+    choice.alphabet().write(directory);
+    if (!indexer.isComplete()) {
+      grams.write(out);
+    }
+    indexer.write(strings, base, out, directory);
+    return true;
+  }
+
+  /** What packing leaves of one block from the middle. */
+  private double packedShare(StringPile strings) {
+    int length = Math.min(strings.totalBytes(), packedBlockBytes(strings));
+    unpacked.clear();
+    int from = (strings.totalBytes() - length) / 2;
+    Packing.pack(strings.bytes(), from, length, /* quickly= */ areShort(strings), unpacked);
+    return (double) unpacked.size() / length;
+  }
+
+  /** Writes nothing, and says so, if that would take too many more bytes than packing. */
+  private boolean writeCoded(StringPile strings, PartWriter out) {
+    double share = packedShare(strings);
+    if (share < LEAST_SHARE || !cutter.cut(strings)) {
+      return false;
+    }
+    coder.load(cutter, strings.size());
+    indexer.count(strings);
+    double room = MOST_GROWTH * share * strings.totalBytes() - indexer.bytes(1);
+    if (room < 0) {
+      return false;
+    }
+    boolean isPacked = coder.codes.totalBytes() > room;
+    int base = out.body().size();
+    cut(strings, isPacked ? packedBlockBytes(strings) : CODED_BLOCK_BYTES);
+    writeEachBlock(
+        strings,
+        /* isMeasured= */ true,
+        out,
+        block -> writeCodes(strings, block, isPacked, out.body()));
+    if (isPacked && out.body().size() - base > room) {
+      out.discardFrom(base);
+      directory.clear();
+      return false;
+    }
+    var _ = indexer.list(1, rank -> coder.ranked[rank]);
+    var _ = indexer.add(0, strings.size());
+    indexer.write(strings, base, out, directory);
+    return true;
+  }
+
+  private void writeCodes(StringPile strings, int block, boolean isPacked, ByteWriter body) {
+    StringPile codes = coder.codes;
+    unpacked.clear();
+    unpacked.writeInt(strings.starts()[firsts[block + 1]] - strings.starts()[firsts[block]]);
+    writeLengths(codes, block, unpacked);
+    unpacked.write(codes.bytes(), codes.starts()[firsts[block]], codes.starts()[firsts[block + 1]]);
+    if (isPacked) {
+      Packing.pack(unpacked.array(), 0, unpacked.size(), /* quickly= */ areShort(strings), body);
+    } else {
+      Packing.store(unpacked.array(), 0, unpacked.size(), body);
+    }
+  }
+
+  private StringList.Form writeText(
+      StringPile strings, Alphabet.@Nullable Choice choice, boolean isMeasured, PartWriter out) {
+    if (choice == null) {
+      cut(strings, packedBlockBytes(strings));
+      writeEachBlock(strings, isMeasured, out, block -> writePacked(strings, block, out.body()));
       return StringList.Form.PACKED;
     }
+    Alphabet alphabet = choice.alphabet();
+    cut(strings, SLICED_BLOCK_BYTES);
+    grams.begin(blocks);
+    writeEachBlock(
+        strings,
+        isMeasured,
+        out,
+        block -> {
+          writeSliced(strings, block, alphabet, out.body());
+          int[] starts = strings.starts();
+          grams.add(strings.bytes(), starts[firsts[block]], starts[firsts[block + 1]]);
+        });
     alphabet.write(directory);
     grams.write(out);
     return StringList.Form.SLICED;
   }
 
+  /** Writes what all {@link BlockedStrings} have. */
   private void writeEachBlock(
-      StringPile strings, @Nullable Alphabet alphabet, boolean areShort, PartWriter out) {
+      StringPile strings, boolean isMeasured, PartWriter out, IntConsumer writeBlock) {
+    int lengthBits = isMeasured ? Planes.bitsFor(countCodePoints(strings)) : 0;
     ByteWriter body = out.body();
-    byte[] text = strings.bytes();
     int base = body.size();
-    grams.begin(blocks);
+    directory.writeVarint(blocks);
+    directory.writeVarint(lengthBits);
     directory.writeLong(0);
     for (int block = 0; block < blocks; block++) {
       int start = body.size();
-      int from = strings.starts()[firsts[block]];
-      int length = strings.starts()[firsts[block + 1]] - from;
-      if (alphabet == null) {
-        unpacked.clear();
-        writeLengths(strings, block, unpacked);
-        Packing.packQuickly(unpacked, body);
-        Packing.pack(text, from, length, /* quickly= */ areShort, body);
-      } else {
-        body.writeInt(length);
-        long[] escaped = slice(text, from, length, alphabet, body);
-        writeLengths(strings, block, body);
-        body.reserve(length + 64);
-        body.resize(
-            SymbolKernels.BEST.list(
-                text, from, escaped, Bits.words(length), body.array(), body.size()));
-        grams.add(text, from, from + length);
-      }
+      writeBlock.accept(block);
       out.endPart(start);
       directory.writeInt(firsts[block + 1]);
       directory.writeInt(body.size() - base);
     }
+    if (blocks > 1) {
+      int start = body.size();
+      planes.write(codePoints, strings.size(), 0, PlaneWriter.lowest(lengthBits), body);
+      out.endPart(start);
+    }
+  }
+
+  private void writePacked(StringPile strings, int block, ByteWriter body) {
+    int from = strings.starts()[firsts[block]];
+    int length = strings.starts()[firsts[block + 1]] - from;
+    unpacked.clear();
+    writeLengths(strings, block, unpacked);
+    Packing.packQuickly(unpacked, body);
+    Packing.pack(strings.bytes(), from, length, /* quickly= */ areShort(strings), body);
+  }
+
+  private void writeSliced(StringPile strings, int block, Alphabet alphabet, ByteWriter body) {
+    byte[] text = strings.bytes();
+    int from = strings.starts()[firsts[block]];
+    int length = strings.starts()[firsts[block + 1]] - from;
+    body.writeInt(length);
+    long[] escaped = slice(text, from, length, alphabet, body);
+    writeLengths(strings, block, body);
+    body.reserve(length + 64);
+    body.resize(
+        SymbolKernels.BEST.list(
+            text, from, escaped, Bits.words(length), body.array(), body.size()));
   }
 
   /** Null if the text is small, or repeats itself enough for LZ4. */
-  private @Nullable Alphabet alphabetFor(StringPile strings) {
+  private Alphabet.@Nullable Choice alphabetFor(StringPile strings) {
     int length = strings.totalBytes();
     int sample =
         Math.max(
@@ -143,7 +296,7 @@ public final class ListWriter {
       unpacked.clear();
       Packing.pack(strings.bytes(), length / 3 * third, sample, /* quickly= */ true, unpacked);
       if (unpacked.size() >= WORTHWHILE * choice.share() * sample) {
-        return choice.alphabet();
+        return choice;
       }
     }
     return null;

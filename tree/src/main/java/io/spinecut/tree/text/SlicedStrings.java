@@ -13,22 +13,28 @@ import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.bits.SymbolKernels;
 import io.spinecut.tree.file.StoredFormat;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prose as the codes of an {@link Alphabet}, which ends the directory. A block is the length of its
  * text as an int, the planes of its bytes' codes, its strings' lengths, and its exceptions. A
- * {@link GramFilter} of the blocks follows the other parts.
+ * {@link GramFilter} of the blocks follows the other parts. If a {@link WordIndex} follows too, the
+ * filter has only the terms that the index lacks, and is left out if there are none.
  *
- * <p>A search reads the blocks that the filter lets through, and compares the word's bits with
- * their planes. It spells out a string only if that leaves a doubt.
+ * <p>A search reads the blocks that those let through, and compares the word's bits with their
+ * planes. It spells out a string only if that leaves a doubt.
  */
 final class SlicedStrings extends BlockedStrings {
   private final Alphabet alphabet;
+  private final @Nullable WordIndex wordIndex;
 
-  SlicedStrings(PartReader parts, int size, ByteReader directory, Scratch scratch) {
+  SlicedStrings(
+      PartReader parts, int size, ByteReader directory, boolean isIndexed, Scratch scratch) {
     super(parts, size, directory, scratch);
     alphabet = Alphabet.read(directory);
+    wordIndex = isIndexed ? new WordIndex(this, directory) : null;
   }
 
   private Planes readCodes(int block) {
@@ -80,6 +86,32 @@ final class SlicedStrings extends BlockedStrings {
 
   @Override
   public void select(Predicate<Slice> test, long[] chosen, long[] into) {
+    if (wordIndex == null) {
+      search(test, chosen, into);
+    } else {
+      wordIndex.select(test, chosen, into, this::search);
+    }
+  }
+
+  /** Adds to a mask the strings of the blocks in which the filter allows one of some words. */
+  void addLikely(List<Needle> words, long[] strings) {
+    if (words.isEmpty()) {
+      Bits.fill(strings, size);
+    }
+    int mark = scratch.temporary.mark();
+    long[] likely = scratch.temporary.mask(blocks);
+    for (Needle word : words) {
+      new GramFilter(blocks).find(word, parts, partsEnd(), scratch.temporary, likely);
+      for (int block = Bits.next(likely, 0, blocks);
+          block >= 0;
+          block = Bits.next(likely, block + 1, blocks)) {
+        Bits.setRange(strings, first(block), first(block + 1));
+      }
+    }
+    scratch.temporary.release(mark);
+  }
+
+  private void search(Predicate<Slice> test, long[] chosen, long[] into) {
     if (!(test instanceof WordTest sought) || sought.words().isEmpty()) {
       super.select(test, chosen, into);
       return;
@@ -90,7 +122,11 @@ final class SlicedStrings extends BlockedStrings {
     long[] likely = pool.mask(blocks);
     int mark = pool.mark();
     for (Needle word : sought.words()) {
-      new GramFilter(blocks).find(word, parts, partsEnd(), pool, likely);
+      if (wordIndex == null) {
+        new GramFilter(blocks).find(word, parts, partsEnd(), pool, likely);
+      } else {
+        Bits.fill(likely, blocks);
+      }
       if (Bits.isEmpty(likely, blocks)) {
         continue;
       }

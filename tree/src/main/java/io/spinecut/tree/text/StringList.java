@@ -21,7 +21,9 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
   public enum Form {
     PACKED,
     SLICED,
-    GRID
+    GRID,
+    INDEXED,
+    CODED
   }
 
   /** With one string in this many wanted, one search of a block is quicker than one of each. */
@@ -52,7 +54,9 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
     ByteReader directory = new ByteReader(parts.read(directoryAt, directoryBytes, scratch.kept), 0);
     return switch (form) {
       case PACKED -> new PackedStrings(parts, size, directory, scratch);
-      case SLICED -> new SlicedStrings(parts, size, directory, scratch);
+      case SLICED, INDEXED ->
+          new SlicedStrings(parts, size, directory, form == Form.INDEXED, scratch);
+      case CODED -> new CodedStrings(parts, size, directory, scratch);
       case GRID -> new GridStrings(parts, size, directory, scratch);
     };
   }
@@ -67,6 +71,11 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
 
   /** It may leave arrays in the temporary pool as well. */
   abstract Block decode(int block, Scratch.Pool pool);
+
+  /** The same in the temporary pool, where any string that isn't chosen may be left empty. */
+  Block decodeChosen(int block, long[] chosen) {
+    return decode(block, scratch.temporary);
+  }
 
   /** The bytes stay valid while the tile is in use. */
   public void read(int index, Slice into) {
@@ -90,10 +99,10 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
     return decoded;
   }
 
-  /** A block that lasts until the temporary pool is released. */
-  private Block borrow(int block) {
+  /** A block with the chosen strings, which lasts until the temporary pool is released. */
+  private Block borrow(int block, long[] chosen) {
     Block decoded = kept == null ? null : kept[block];
-    return decoded != null ? decoded : decode(block, scratch.temporary);
+    return decoded != null ? decoded : decodeChosen(block, chosen);
   }
 
   /**
@@ -101,21 +110,22 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
    * others, and 64 past the last.
    */
   public void measure(long[] chosen, boolean codePoints, int[] into) {
-    forEachBlock(chosen, block -> measure(block, codePoints, into));
+    forEachBlock(chosen, block -> measure(borrow(block, chosen), chosen, codePoints, into));
   }
 
-  private void measure(int block, boolean codePoints, int[] into) {
-    Block decoded = borrow(block);
+  private static void measure(Block decoded, long[] chosen, boolean codePoints, int[] into) {
     Slice value = new Slice();
     for (int index = decoded.first; index < decoded.first + decoded.count; index++) {
-      decoded.read(index, value);
-      into[index] = codePoints ? value.codePoints() : value.length();
+      if (Bits.get(chosen, index)) {
+        decoded.read(index, value);
+        into[index] = codePoints ? value.codePoints() : value.length();
+      }
     }
   }
 
   /** Hands over the chosen strings in order. */
   public void list(long[] chosen, StringSink into) {
-    forEachBlock(chosen, block -> list(borrow(block), chosen, into));
+    forEachBlock(chosen, block -> list(borrow(block, chosen), chosen, into));
   }
 
   private void list(Block block, long[] chosen, StringSink into) {
@@ -147,7 +157,7 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
     forEachBlock(
         chosen,
         block -> {
-          Block decoded = borrow(block);
+          Block decoded = borrow(block, chosen);
           if (words.isEmpty() || isSparse(chosen, decoded)) {
             testEach(test, decoded, chosen, into);
           } else {

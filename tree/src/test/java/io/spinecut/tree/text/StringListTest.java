@@ -5,6 +5,7 @@ import static io.spinecut.tree.ColumnChecks.dirtyMask;
 import static io.spinecut.tree.ColumnChecks.mask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.tree.Affixes;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
@@ -23,6 +24,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +38,8 @@ class StringListTest {
       "etaoin shrdlucmfwypvbgkqjxz.,ETAOINSHRDLUCMFWYPVBGKQJXZ0123456";
   private static final List<String> RARE = List.of("é", "日本", "😀", "\0", "#", "~");
 
+  private static final List<String> GAPS = List.of(", ", ".", "  ", "\n", "", " - ");
+
   @SuppressWarnings("ImmutableEnumChecker") // The functions are pure.
   enum Kind {
     UUIDS(Form.GRID, 1_500, r -> new UUID(r.nextLong(), r.nextLong()).toString()),
@@ -46,6 +50,12 @@ class StringListTest {
     FOUR_BITS(Form.SLICED, 900, r -> prose(r, 12, r.nextInt(200))),
     FIVE_BITS(Form.SLICED, 900, r -> prose(r, 28, r.nextInt(3) * r.nextInt(200))),
     SIX_BITS(Form.SLICED, 900, r -> prose(r, 62, r.nextInt(r.nextInt(99) == 0 ? 30_000 : 90))),
+    FEW_WORDS(Form.INDEXED, 900, r -> words(r, 500, 130)),
+    MANY_WORDS(Form.INDEXED, 1_500, r -> words(r, 60_000, 130)),
+    SHORT_SENTENCES(Form.INDEXED, 2_000, r -> words(r, 500, 40)),
+    MARKUP(Form.CODED, 900, r -> markup(r, 3_000)),
+    QUOTATIONS(Form.CODED, 900, r -> words(new Random(r.nextInt(90)), 90, 9) + markup(r, 30)),
+    LONG_PAGES(Form.CODED, 30, r -> words(r, 500, 9_000)),
     FEW(Form.PACKED, 3, r -> prose(r, 31, r.nextInt(20))),
     REPEATS(Form.PACKED, 900, r -> prose(new Random(r.nextInt(3)), 31, 200) + r.nextInt()),
     REVISIONS(Form.PACKED, 12, r -> prose(new Random(1), 62, 100_000) + r.nextInt());
@@ -75,6 +85,25 @@ class StringListTest {
               : LETTERS.charAt(random.nextInt(letters)));
     }
     return text.toString();
+  }
+
+  /** By Zipf's law. A few are very long, and a few have something other than a space after them. */
+  private static String words(Random random, int vocabulary, int most) {
+    StringBuilder text = new StringBuilder();
+    for (int left = random.nextInt(most); left > 0; left--) {
+      int rank = (int) Math.pow(vocabulary, random.nextDouble());
+      int length = rank % 97 == 0 ? rank % 200 : 2 + Integer.toString(rank).length();
+      text.append(prose(new Random(rank * 7_919L), 40, length).replace(' ', 'e'));
+      text.append(random.nextInt(6) > 0 ? " " : GAPS.get(random.nextInt(GAPS.size())));
+    }
+    return text.toString();
+  }
+
+  private static String markup(Random random, int vocabulary) {
+    return Stream.generate(
+            () -> "<span class='invisible'>" + words(random, vocabulary, 7) + "</span>")
+        .limit(random.nextInt(12))
+        .collect(Collectors.joining());
   }
 
   @ParameterizedTest
@@ -140,11 +169,18 @@ class StringListTest {
       check.that(new Needle(slice), index -> strings.get(index).contains(word));
       check.that(TextRange.equalTo(slice), index -> strings.get(index).equals(word));
       check.that(TextRange.startingWith(slice), index -> strings.get(index).startsWith(word));
+      check.that(Affixes.endingWith(slice), index -> strings.get(index).endsWith(word));
       boolean orEqual = random.nextBoolean();
       Function<Integer, Integer> sign = at -> Arrays.compareUnsigned(bytes.get(at), slice.bytes());
       check.that(TextRange.below(slice, orEqual), at -> sign.apply(at) < (orEqual ? 1 : 0));
       check.that(TextRange.above(slice, orEqual), at -> sign.apply(at) > (orEqual ? -1 : 0));
       if (!word.isEmpty() && !other.isEmpty()) {
+        Needle brief = new Needle(slice).part(0, Math.min(slice.length(), 12));
+        WordTest overlap = Affixes.overlapping(List.of(brief));
+        check.that(overlap, index -> overlap.test(Slice.of(strings.get(index))));
+        check.that(
+            WordTest.anyOf(List.of(new Needle(slice), new Needle(Slice.of(other)))),
+            index -> strings.get(index).contains(word) || strings.get(index).contains(other));
         String folded = word.toLowerCase(Locale.ROOT);
         Predicate<String> either = it -> it.contains(folded) || it.contains(other);
         check.that(
@@ -203,6 +239,32 @@ class StringListTest {
     assertThat(stored.bytesRead).isLessThan(stored.body.size() / 4);
     stored.open().read(size / 2, new Slice());
     assertThat(stored.bytesRead).isLessThan(stored.body.size() / 20);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FEW_WORDS", "MANY_WORDS", "MARKUP"})
+  void aCommonWordIsFoundWithoutReadingItsStrings(Kind kind) {
+    Stored stored = new Stored(kind.strings(7));
+    int size = stored.pile.size();
+    String word = prose(new Random(100 * 7_919L), 40, 5).replace(' ', 'e');
+    long[] passing = dirtyMask(size);
+    stored.open().select(new Needle(Slice.of(word)), mask(size, _ -> true), passing);
+    assertThat(Bits.count(passing, size)).isGreaterThan(size / 100);
+    assertThat(stored.bytesRead).isLessThan(stored.body.size() / 4);
+  }
+
+  @Test
+  void termsBeyondThoseOfTwoBytesComeBack() {
+    Random random = new Random(10);
+    List<String> strings =
+        Stream.generate(() -> markup(random, 30) + Long.toString(random.nextInt(1 << 30), 36))
+            .limit(45_000)
+            .toList();
+    Stored stored = new Stored(strings);
+    assertThat(stored.written.form()).isEqualTo(Form.CODED);
+    List<String> listed = new ArrayList<>();
+    stored.open().list(mask(strings.size(), _ -> true), it -> listed.add(it.toString()));
+    assertThat(listed).isEqualTo(strings);
   }
 
   @Test

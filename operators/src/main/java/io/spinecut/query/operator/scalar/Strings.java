@@ -14,11 +14,11 @@ import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
+import io.spinecut.tree.Affixes;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.ValueColumn;
-import io.spinecut.tree.WordTest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -120,12 +120,7 @@ public final class Strings {
   public static Operator<long[]> endsWith(Operator<Texts> text, Operator<Texts> suffix) {
     BiPredicate<Slice, Slice> test = (a, b) -> Utf8.occursAt(a, a.length() - b.length(), b);
     return TextFilters.binary(
-            "ends-with",
-            text,
-            suffix,
-            test,
-            b -> WordTest.of(new Needle(b).words(), a -> test.test(a, b)),
-            /* opposite= */ false)
+            "ends-with", text, suffix, test, Affixes::endingWith, /* opposite= */ false)
         .costly();
   }
 

@@ -1,6 +1,7 @@
 package io.spinecut.query.operator.text;
 
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Affixes;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.ValueColumn;
@@ -28,16 +29,13 @@ final class WordTraces {
 
   private WordTraces(List<Needle> words) {
     this.words = words;
-    List<Needle> halves = new ArrayList<>();
     List<Needle> middles = new ArrayList<>();
     for (Needle word : words) {
       int length = word.bytes().length;
-      halves.add(part(word, 0, length / 2 + 1));
-      halves.add(part(word, length / 2, length));
-      middles.add(part(word, length / 2, length / 2 + 1));
+      middles.add(word.part(length / 2, length / 2 + 1));
       longest = Math.max(longest, length);
     }
-    byHalves = WordTest.of(halves, this::isTrace);
+    byHalves = Affixes.overlapping(words);
     byMiddles = WordTest.of(middles, this::isTrace);
   }
 
@@ -47,10 +45,6 @@ final class WordTraces {
         Needle.stretches(
             words, false, (word, at) -> at < LONGEST_WORD && !Characters.isSpace(word[at]));
     return solid.isEmpty() ? null : new WordTraces(solid);
-  }
-
-  private static Needle part(Needle word, int from, int to) {
-    return new Needle(new Slice().set(word.bytes(), from, to), word.isAnyCase());
   }
 
   /** Those of some rows whose value is a trace, as a new mask. */
