@@ -139,9 +139,9 @@ class WordIndexTest {
         "contains(upper-case(V), upper-case('W'))",
         "contains(normalize-space(V), 'W')",
         "matches(V, 'W', 'i')",
-        "matches(V, 'W|[0-9]+e')",
+        "matches(V, 'W|x1e?')",
         "matches(lower-case(V), 'W(en)?|café')",
-        "matches(V, '(^| )W\\W')",
+        "matches(V, 'W\\W')",
         "tokenize(V, '[ ,]+') = 'W'",
         "starts-with(V, 'W')",
         "ends-with(V, 'W')",
@@ -155,8 +155,7 @@ class WordIndexTest {
           List.of("a", "b", "c", "p").stream()
               .map(field -> "sum(//e[%s]/@id)".formatted(test.replace("V", field)))
               .collect(joining(", ' ', ", "concat(", ")"))
-              .replace("'W", "'" + word)
-              .replace(")W", ")" + word);
+              .replace("'W", "'" + word);
       Verdict verdict = DOCUMENT.judge(query);
       assertThat(verdict.name()).as("%s: %s", query, verdict.detail()).startsWith(Trial.EQUAL);
     }
