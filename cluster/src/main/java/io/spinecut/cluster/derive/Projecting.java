@@ -51,17 +51,21 @@ public final class Projecting implements Derivation {
     return Query.parse(definition.rowsText());
   }
 
-  /**
-   * Nobody resumes a build that has met a fault. So that is final, which ends its upload and frees
-   * its drafts at once.
-   */
   @Override
   public Outcome draft(Source source, Crew crew) {
     try {
       return build(source, crew);
     } catch (SpinecutException e) {
-      throw e.retryable() ? Refusals.conflict(e.code(), String.valueOf(e.getMessage())) : e;
+      throw e.retryable() ? asFinal(e) : e;
     }
+  }
+
+  /**
+   * A build that has met a fault is begun anew, and never resumed. A final error ends its upload,
+   * which frees its drafts at once.
+   */
+  static SpinecutException asFinal(SpinecutException fault) {
+    return Refusals.conflict(fault.code(), String.valueOf(fault.getMessage()));
   }
 
   private Outcome build(Source source, Crew crew) {

@@ -76,9 +76,11 @@ final class WorkerCrew implements Crew {
 
   @Override
   public StoredResults.Temporary newShelf() {
-    return user.equals(QueryService.PROJECTING_USER)
-        ? results.temporaryOfBuild(user)
-        : results.temporary(user);
+    return isBuilding() ? results.temporaryOfBuild(user) : results.temporary(user);
+  }
+
+  private boolean isBuilding() {
+    return user.equals(QueryService.PROJECTING_USER);
   }
 
   @Override
@@ -128,7 +130,12 @@ final class WorkerCrew implements Crew {
       throw e.getStatus().getCode() == Status.Code.UNIMPLEMENTED
           ? SpinecutException.unavailable(
               "ENGINE_MISMATCH", worker.getId() + " runs an earlier release")
-          : RpcErrors.fromStatus(e);
+          : finalIfLost(RpcErrors.fromStatus(e));
     }
+  }
+
+  /** No other worker could read a build's only copy either, so none is tried and blamed. */
+  private SpinecutException finalIfLost(SpinecutException failure) {
+    return isBuilding() && StoredResults.isLoss(failure) ? Projecting.asFinal(failure) : failure;
   }
 }

@@ -198,6 +198,39 @@ class ClusterProjectionsTest {
     });
   }
 
+  /** The first side's rows are lost while the second's are listed. */
+  @Test
+  void aBuildKeepsOneCopyOfItsRowsAndBeginsAgainIfThatIsLost() {
+    store("sorted", "jsonl", events(20_000));
+    List<Path> lost = new ArrayList<>();
+    cluster.fault =
+        (_, _) -> {
+          synchronized (lost) {
+            if (lost.isEmpty()) {
+              lost.addAll(sortedRows());
+              lost.forEach(ClusterProjectionsTest::delete);
+            }
+          }
+        };
+    try {
+      assertThat(
+              add("sorted", "/json/_, /json/_", "string(user), string(n)").path("state").asText())
+          .isEqualTo("ready");
+    } finally {
+      cluster.fault = TestCluster.Fault.NONE;
+    }
+    assertThat(lost.stream().map(Path::getFileName)).isNotEmpty().doesNotHaveDuplicates();
+    TestCluster.await(() -> drafts().isEmpty());
+  }
+
+  private List<Path> drafts() {
+    return cluster.heldFiles().stream().filter(it -> it.toString().contains("-drafts/")).toList();
+  }
+
+  private List<Path> sortedRows() {
+    return drafts().stream().filter(it -> it.toString().contains("/0000000000000000")).toList();
+  }
+
   private Set<Path> filesOfBuild(String document) {
     Set<Path> before = Set.copyOf(cluster.heldFiles());
     assertThat(add(document, "/json/_", "user").path("state").asText()).isEqualTo("ready");

@@ -51,6 +51,13 @@ class BuildQueueTest {
   }
 
   @Test
+  void aLongBuildThatMetAFaultRestsNoLongerThanAShortOne() {
+    queue.begin(first, 0);
+    assertThat(queue.end(first, true, true, 600 * SECOND)).isOne();
+    assertThat(queue.next(List.of(first), 602 * SECOND)).contains(first);
+  }
+
+  @Test
   void anAutomaticOneThatWasOutdatedWaitsUntilItsDocumentStandsStill() {
     queue.begin(first, 0);
     assertThat(queue.end(first, true, false, SECOND)).isZero();

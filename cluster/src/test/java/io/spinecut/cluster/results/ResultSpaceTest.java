@@ -60,6 +60,18 @@ class ResultSpaceTest {
   }
 
   @Test
+  void buildsHaveHalfOfWhatIsFreeAndAreNobodysResults() {
+    String build = ResultSpace.newBuildUpload();
+    space.requireRoom(build, 2_000);
+    write(build, 2_000);
+    assertThat(catchThrowableOfType(SpinecutException.class, () -> space.requireRoom(build, 1)))
+        .hasMessageStartingWith("the rows of builds");
+    put("ann", 500);
+    put("bob", 500);
+    assertRefused("cy", "all users'");
+  }
+
+  @Test
   void whatTheHealerCopiesInCountsToo() {
     write(ResultSpace.newUpload("ann"), 1_000);
     assertRefused("ann", "your");

@@ -32,14 +32,20 @@ public final class Output {
   }
 
   public Output write(String text) {
-    for (int at = 0; at < text.length(); at++) {
-      if (text.charAt(at) > 127) {
-        byte[] rest = text.substring(at).getBytes(UTF_8);
-        return write(rest, 0, rest.length);
-      }
-      write(text.charAt(at));
+    int count = text.length();
+    if (count > buffer.length - length) {
+      drain();
     }
-    return this;
+    int ascii = 0;
+    for (; count <= buffer.length && ascii < count && text.charAt(ascii) < 128; ascii++) {
+      buffer[length + ascii] = (byte) text.charAt(ascii);
+    }
+    if (ascii == count) {
+      length += count;
+      return this;
+    }
+    byte[] utf8 = text.getBytes(UTF_8);
+    return write(utf8, 0, utf8.length);
   }
 
   /** Writes some bytes as they are. */

@@ -264,6 +264,16 @@ class ProjectionsTest {
   }
 
   @Test
+  void eachSideOfAGroupHasItsRowsTogether() {
+    String text = "[{\"a\":1,\"b\":2},{\"a\":2,\"b\":1},{\"a\":1,\"b\":3},{},{}]";
+    var definition = new Definition("/json/_[.], /json/_[.]", "a, b");
+    Built built = build(cut(text, false, 20), false, definition, 50);
+    assertThat(built.text)
+        .contains("{\"first\":{\"a\":1,\"rows\":[{},{}]},\"second\":{\"b\":1,\"rows\":[{}]}}");
+    assertThat(built.projection.parts()).map(Projection.Part::mostRows).containsExactly(2L, 1L);
+  }
+
+  @Test
   void aKeyThatIsANumberIsSpelledAsItPrints() {
     Cut source = cut("[{\"u\":9.50},{\"u\":20.0},{\"u\":null}]", false, 50);
     Built built = build(source, false, new Definition("/json/_", "u"), 50);

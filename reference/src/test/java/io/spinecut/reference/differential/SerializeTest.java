@@ -3,6 +3,10 @@ package io.spinecut.reference.differential;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.query.Query;
+import io.spinecut.query.Subtrees;
+import io.spinecut.query.model.Page;
+import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.reference.differential.Trial.Verdict;
 import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.synthetic.Notation;
@@ -11,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code serialize} in each place where a string can stand. */
 class SerializeTest {
@@ -60,6 +66,22 @@ class SerializeTest {
         <b>𝄞</b><b>𝄞</b><c><a><![CDATA[&]]></a><!-- --></c></r>\
         """,
         Notation.XML);
+  }
+
+  /** Derived documents ask for no declarations, and then leaves are read from their columns. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 20, 500, 4_000})
+  void xmlIsTheSameWithoutDeclarations(int tileRows) {
+    String record = "<p><a>1 &lt; é</a><b y='&quot;' x=''>2.50</b><c/><d k='1'/><e>%s</e></p>";
+    String records = record.formatted("x").repeat(200) + record.formatted("y<!--z--><a>w</a>");
+    byte[] text = ("<r>" + records + "</r>").getBytes(UTF_8);
+    Cut cut = new Cut(text, Notation.XML, 40 * tileRows, TileLimits.ofRows(tileRows));
+    for (String name : List.of("a", "b", "c", "d", "e", "*[last()]")) {
+      Query query = Query.parse("string-join(/r/p/serialize(%s), ';')".formatted(name));
+      Query bare = Subtrees.allDeclaring(query, Declaring.NOTHING);
+      assertThat(bare.run(cut.layout(), Page.FIRST, cut.oneThread()).answer())
+          .isEqualTo(query.run(cut.layout(), Page.FIRST, cut.oneThread()).answer());
+    }
   }
 
   @Test

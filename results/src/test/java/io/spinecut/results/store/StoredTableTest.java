@@ -92,7 +92,7 @@ class StoredTableTest {
   private static List<String> values(Batch batch) {
     List<String> values = new ArrayList<>();
     for (Rows rows = batch.rows(); rows.hasNext(); ) {
-      values.add(rows.next().cells(new Cells()).next().text());
+      values.add(valueOf(rows.next()));
     }
     return values;
   }
@@ -153,6 +153,42 @@ class StoredTableTest {
     assertThat(rounds.getFirst()).allMatch(merge -> merge.runs().size() <= 6);
     var values = run.blocks().stream().flatMap(block -> values(block.read(shelf, 0)).stream());
     assertThat(values.toList().equals(sorted(rows))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, 0, 1, 1",
+    "200000, 1000000, 0, 1, 10",
+    "200000, 3, 0, 20, 10",
+    "200000, 1000, 3, 600, 10",
+    "200000, 1, 0, 20, 10",
+    "20000, 1000, 253, 10, 10",
+    "5000, 1000, 400, 10, 1"
+  })
+  void keyRangesHaveEachRowOnceAndKnowTheRowBeforeThem(
+      int count, int keys, int sharedBytes, int tasks, int leastRanges) throws IOException {
+    List<Row> rows = rows(count, keys, sharedBytes);
+    var piles = List.of(List.of(pile(rows, tasks, false)));
+    List<Run> runs = StoredTable.of(List.of("v"), piles, new RunShelf(shelf)).runs();
+    assertThat(rounds).isEmpty();
+
+    List<KeyRange> ranges = KeyRange.of(runs, 200_000, shelf::merge);
+    List<String> values = new ArrayList<>(List.of("none"));
+    for (KeyRange range : ranges) {
+      int before = values.size();
+      List<String> earlier = new ArrayList<>(List.of("none"));
+      range
+          .fetchedFrom(shelf)
+          .forEachRow(row -> earlier.add(valueOf(row)), row -> values.add(valueOf(row)));
+      assertThat(values.size()).isGreaterThan(before);
+      assertThat(earlier.getLast()).isEqualTo(values.get(before - 1));
+    }
+    assertThat(ranges.size()).isGreaterThanOrEqualTo(leastRanges);
+    assertThat(values.subList(1, values.size()).equals(sorted(rows))).isTrue();
+  }
+
+  private static String valueOf(Rows row) {
+    return row.cells(new Cells()).next().text();
   }
 
   @Test

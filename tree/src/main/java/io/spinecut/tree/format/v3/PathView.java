@@ -28,6 +28,7 @@ final class PathView extends FlatView {
   private long @Nullable [] real;
   private long @Nullable [] ranks;
   private @Nullable ValueColumn values;
+  private @Nullable Boolean hasAttributes;
 
   PathView(StoredPaths paths, int path) {
     super(paths.tile);
@@ -118,10 +119,11 @@ final class PathView extends FlatView {
 
   @Override
   public void forEachAttribute(int row, BiConsumer<String, Slice> visitor) {
+    if (hasAttributes == null) {
+      hasAttributes = paths.hasAttributes(path);
+    }
     int stored =
-        paths.hasAttributes(path)
-            ? paths.ranks().storedRow(path, Bits.rank(real(), row), () -> rank(row))
-            : -1;
+        hasAttributes ? paths.ranks().storedRow(path, Bits.rank(real(), row), () -> rank(row)) : -1;
     if (stored >= 0) {
       whole.forEachAttribute(stored, visitor);
     }
