@@ -27,6 +27,7 @@ import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -232,9 +233,16 @@ public final class Derivations implements AutoCloseable {
         .orElse(null);
   }
 
+  /** Builds of projections have their own queue, and take no user's place. */
   private synchronized void requireRoom(String user) {
-    long own = running.values().stream().filter(job -> job.name.user.equals(user)).count();
-    if (running.size() >= MOST_RUNNING || own >= MOST_OF_ONE_USER) {
+    List<String> users =
+        running.values().stream()
+            .map(job -> job.name.user)
+            .filter(it -> !it.equals(QueryService.PROJECTING_USER))
+            .toList();
+    if (!user.equals(QueryService.PROJECTING_USER)
+        && (users.size() >= MOST_RUNNING
+            || Collections.frequency(users, user) >= MOST_OF_ONE_USER)) {
       throw new SpinecutException(
           SpinecutException.Kind.OVERLOADED,
           "TOO_MANY_TRANSFERS",

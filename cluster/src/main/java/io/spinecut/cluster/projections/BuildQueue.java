@@ -11,14 +11,16 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Which projection is built next. Automatic ones are built one at a time, and so are those that
- * users have asked for, which never wait for the others. Times are in nanoseconds.
+ * Which projection is built next. Those that users have asked for are built one at a time, and
+ * never wait for automatic ones. Times are in nanoseconds.
  */
 final class BuildQueue {
   /** A build that has run for so long may hang, so the next no longer waits for it. */
   static final Duration OVERDUE = Duration.ofMinutes(5);
 
-  private static final int MOST_OF_A_KIND = 2;
+  /** A build is many passes, each of which waits for its last worker. Others use that time. */
+  private static final int AUTOMATIC_AT_ONCE = 3;
+
   private static final Duration LEAST_REST = Duration.ofSeconds(2);
   private static final int MOST_DOUBLINGS = 8;
 
@@ -80,8 +82,9 @@ final class BuildQueue {
   private boolean hasRoom(boolean isAutomatic, long now) {
     List<Running> alike =
         running.values().stream().filter(it -> it.isAutomatic == isAutomatic).toList();
-    return alike.size() < MOST_OF_A_KIND
-        && alike.stream().allMatch(it -> now - it.since >= OVERDUE.toNanos());
+    int atOnce = isAutomatic ? AUTOMATIC_AT_ONCE : 1;
+    boolean anyIsOverdue = alike.stream().anyMatch(it -> now - it.since >= OVERDUE.toNanos());
+    return alike.size() < atOnce + (anyIsOverdue ? 1 : 0);
   }
 
   synchronized void begin(ProjectionEntry entry, long now) {

@@ -31,10 +31,15 @@ class BuildQueueTest {
   }
 
   @Test
-  void aBuildThatHangsIsPassed() {
-    queue.begin(first, 0);
+  void threeAutomaticOnesRunAtOnceAndAFourthIfOneHangs() {
+    for (ProjectionEntry next : List.of(first, entry("a", true, 1), entry("b", true, 1))) {
+      assertThat(queue.next(List.of(next), 0)).contains(next);
+      queue.begin(next, 0);
+    }
     assertThat(queue.next(List.of(first, second), SECOND)).isEmpty();
     assertThat(queue.next(List.of(first, second), BuildQueue.OVERDUE.toNanos())).contains(second);
+    queue.begin(second, BuildQueue.OVERDUE.toNanos());
+    assertThat(queue.next(List.of(entry("c", true, 1)), Long.MAX_VALUE)).isEmpty();
   }
 
   @Test

@@ -23,6 +23,9 @@ public record Merge(List<Run> runs, byte[] from, byte[] to, boolean last) {
   /** How many runs are read before any of their rows is due. */
   private static final int RUNS_AHEAD = 16;
 
+  /** With these, a {@link KeyRange} can read a hundred runs, which saves merging them again. */
+  private static final int SMALL_BLOCK_BYTES = 64 << 10;
+
   /** How many it reads. */
   public long bytes() {
     return runs.stream().mapToLong(Run::bytes).sum();
@@ -35,7 +38,7 @@ public record Merge(List<Run> runs, byte[] from, byte[] to, boolean last) {
 
   /** The same. If the run has so few bytes, its blocks carry them. */
   Run run(Shelf shelf, int carriedBytes) {
-    return run(shelf, carriedBytes, () -> {});
+    return write(new RunWriter(new Packer(shelf, last), !last), shelf, carriedBytes, () -> {});
   }
 
   /** The same with its blocks in memory. */
@@ -56,11 +59,12 @@ public record Merge(List<Run> runs, byte[] from, byte[] to, boolean last) {
    * @param pause is called for each row, and may wait
    */
   public Run runInMemory(Runnable pause) {
-    return run(NoShelf.INSTANCE, 0, pause);
+    RunWriter out = new RunWriter(new Packer(NoShelf.INSTANCE, last), !last);
+    out.setBlockBytes(SMALL_BLOCK_BYTES);
+    return write(out, NoShelf.INSTANCE, 0, pause);
   }
 
-  private Run run(Shelf shelf, int carriedBytes, Runnable pause) {
-    RunWriter out = new RunWriter(new Packer(shelf, last), !last);
+  private Run write(RunWriter out, Shelf shelf, int carriedBytes, Runnable pause) {
     forEachRow(
         shelf,
         row -> {

@@ -39,7 +39,7 @@ final class Subtrees {
   /** By the codes of the labels, once they are met. */
   private final byte[][] openings;
 
-  /** Where the last recording ended, and so where the next most often starts. */
+  /** Where the last recording ended, and so near where the next most often starts. */
   private int afterLast;
 
   /** {@code reading} gives a stored label as it is to be written. */
@@ -88,9 +88,7 @@ final class Subtrees {
    * The subtree of the node with a {@linkplain Tile#rank rank}, which declares its {@code scope}.
    */
   byte[] below(long rank, byte[] inHole, Slice scope) {
-    boolean follows =
-        afterLast + 1 < tile.rows() && ranks[afterLast] <= rank && rank < ranks[afterLast + 1];
-    int row = follows ? afterLast : Searches.lastAtMost(ranks, tile.rows(), rank);
+    int row = Searches.lastAtMost(ranks, tile.rows(), rank, Math.min(afterLast, tile.rows() - 1));
     return recording(row, tile.rows(), depths[row], inHole, scope);
   }
 
