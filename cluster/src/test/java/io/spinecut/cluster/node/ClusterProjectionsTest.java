@@ -38,6 +38,10 @@ class ClusterProjectionsTest {
   void start(@TempDir Path dir) {
     cluster = new TestCluster(dir);
     admin = cluster.admin("c1");
+    // Either coordinator may build.
+    cluster.stop("q1");
+    cluster.startWithSmallSlices("q1");
+    cluster.awaitWorkers();
   }
 
   @AfterAll

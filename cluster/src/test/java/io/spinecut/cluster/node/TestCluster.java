@@ -56,16 +56,20 @@ final class TestCluster implements AutoCloseable {
             .collect(Collectors.joining(","));
     adminToken = ClusterSecrets.create(dir.resolve("secrets"), List.of());
     voters.forEach(id -> Node.bootstrap(config(id, Map.of())));
-    // Small documents then have many chunks.
-    System.setProperty(SLICE_BYTES, "32768");
-    try {
-      voters.forEach(id -> start(id, Map.of()));
-    } finally {
-      System.clearProperty(SLICE_BYTES);
-    }
+    voters.forEach(this::startWithSmallSlices);
     start("q1", Map.of());
     WORKERS.forEach(worker -> start(worker, Map.of()));
     awaitWorkers();
+  }
+
+  /** The small documents that this coordinator stores then have many chunks. */
+  void startWithSmallSlices(String id) {
+    System.setProperty(SLICE_BYTES, "32768");
+    try {
+      start(id, Map.of());
+    } finally {
+      System.clearProperty(SLICE_BYTES);
+    }
   }
 
   NodeConfig config(String id, Map<String, String> settings) {
