@@ -73,6 +73,9 @@ final class StatusCommand extends ClientCommand {
           "suspended by a restore: the retention of %s; 'ls' names them, and 'keep' confirms or lifts each"
               .formatted(Counts.of(status.json().count("suspendedRetentions"), "document")));
     }
+    for (String warning : status.json().texts("warnings")) {
+      terminal.println("warning: " + warning);
+    }
     terminal.println("");
     TextTable table = new TextTable("node", "role", "state", "machine", "address", "free");
     for (JsonObject node : status.json().objects("nodes")) {

@@ -46,6 +46,7 @@ public final class StatusRoutes {
   private final Inspector inspector;
   private final QueryService queries;
   private final Metrics metrics;
+  private final Supplier<List<String>> warnings;
 
   public StatusRoutes(
       CatalogView view,
@@ -55,7 +56,9 @@ public final class StatusRoutes {
       StrayCopies strays,
       Inspector inspector,
       QueryService queries,
-      Metrics metrics) {
+      Metrics metrics,
+      Supplier<List<String>> warnings) {
+    this.warnings = warnings;
     this.view = view;
     this.voters = voters;
     this.heartbeats = heartbeats;
@@ -140,6 +143,7 @@ public final class StatusRoutes {
                 isLimited(caller) && status.inTouch()
                     ? view.suspendedRetentions(caller::sees)
                     : view.suspendedRetentions());
+    warnings.get().forEach(body.putArray("warnings")::add);
     body.putObject("catalog")
         .put("leader", status.leader())
         .put("voters", status.voters().size())

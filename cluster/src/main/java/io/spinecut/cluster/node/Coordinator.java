@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.security.ReloadingKey;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
@@ -50,7 +51,6 @@ import io.spinecut.cluster.scheduler.Locations;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.cluster.security.Caller;
-import io.spinecut.cluster.security.KeyFiles;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Standing;
@@ -170,6 +170,11 @@ final class Coordinator {
     new DocumentRoutes(catalog, storage.manifests(), tickets).addTo(routes);
     var inspector = storage.newInspector(monitor::heartbeat);
     parts.add(new Chore("inspection", Duration.ZERO, CoordinatorStorage.TICK, inspector::tick));
+    ReloadingKey key =
+        config.apiTls() ? new ReloadingKey(config.apiCertificate(), config.apiKey()) : null;
+    if (key != null) {
+      parts.add(new Chore("api-certificate", UPKEEP, UPKEEP, key::reload));
+    }
     new StatusRoutes(
             view,
             voters,
@@ -178,7 +183,8 @@ final class Coordinator {
             storage.strays(),
             inspector,
             queries,
-            metrics)
+            metrics,
+            () -> key == null ? List.of() : key.warnings(Instant.now()))
         .addTo(routes);
     new AdminRoutes(view, voters, tickets, storage::dependsOn, config.dir()).addTo(routes);
     new TokenRoutes(catalog, view, tickets).addTo(routes);
@@ -203,8 +209,6 @@ final class Coordinator {
     VotersTokens lastKnown = new VotersTokens(view, voters);
     ApiServer api;
     try {
-      var key =
-          config.apiTls() ? KeyFiles.keyManager(config.apiCertificate(), config.apiKey()) : null;
       api =
           parts.add(
               new ApiServer(

@@ -33,6 +33,9 @@ import javax.net.ssl.X509TrustManager;
 
 /** Reads certificates and unencrypted PKCS #8 keys from PEM files. */
 public final class KeyFiles {
+  /** That of the one key of a {@link #keyManager}. */
+  static final String ALIAS = "key";
+
   private KeyFiles() {}
 
   /** Presents the chain in {@code certificate}. */
@@ -40,7 +43,7 @@ public final class KeyFiles {
     try {
       Certificate[] chain = certificates(certificate);
       KeyStore store = emptyStore();
-      store.setKeyEntry("key", privateKey(key, chain[0]), new char[0], chain);
+      store.setKeyEntry(ALIAS, privateKey(key, chain[0]), new char[0], chain);
       KeyManagerFactory factory =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       factory.init(store, new char[0]);

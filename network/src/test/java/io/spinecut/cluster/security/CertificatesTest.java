@@ -1,5 +1,6 @@
 package io.spinecut.cluster.security;
 
+import java.util.Objects;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -54,6 +55,44 @@ class CertificatesTest {
     oldTrust.checkServerTrusted(api, "ECDHE_ECDSA");
     KeyFiles.trustManager(dir.resolve(ClusterSecrets.AUTHORITY))
         .checkServerTrusted(oldApi, "ECDHE_ECDSA");
+  }
+
+  @Test
+  void theApiTakesUpARenewedCertificateButNotHalfOfOne() throws Exception {
+    ClusterSecrets.create(dir, List.of());
+    Path keyFile = dir.resolve(ClusterSecrets.API_KEY);
+    var key = new ReloadingKey(dir.resolve(ClusterSecrets.API_CERTIFICATE), keyFile);
+    X509Certificate old = presented(key);
+    String oldKey = Files.readString(keyFile);
+    ClusterSecrets.renew(dir, List.of());
+    String newKey = Files.readString(keyFile);
+
+    Files.writeString(keyFile, oldKey);
+    key.reload();
+    assertThat(presented(key)).isEqualTo(old);
+    assertThat(key.warnings(Instant.now())).singleElement().asString().contains("not the key");
+
+    Files.writeString(keyFile, newKey);
+    key.reload();
+    assertThat(presented(key)).isEqualTo(read(dir, ClusterSecrets.API_CERTIFICATE));
+    assertThat(key.warnings(Instant.now())).isEmpty();
+  }
+
+  @Test
+  void aCertificateIsWarnedOfForItsLastThirtyDays() {
+    ClusterSecrets.create(dir, List.of());
+    var key =
+        new ReloadingKey(
+            dir.resolve(ClusterSecrets.API_CERTIFICATE), dir.resolve(ClusterSecrets.API_KEY));
+    Instant end = presented(key).getNotAfter().toInstant();
+    assertThat(key.warnings(end.minus(Duration.ofDays(31)))).isEmpty();
+    assertThat(key.warnings(end.minus(Duration.ofDays(29))).toString()).contains("expires at");
+    assertThat(key.warnings(end.plusSeconds(1)).toString()).contains("expired at");
+  }
+
+  private static X509Certificate presented(ReloadingKey key) {
+    String alias = Objects.requireNonNull(key.chooseEngineServerAlias("EC", null, null));
+    return key.getCertificateChain(alias)[0];
   }
 
   @Test
