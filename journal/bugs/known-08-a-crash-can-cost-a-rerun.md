@@ -19,3 +19,16 @@ With one every 5 ms, handshakes break too, and 6 of 16 still got `CHUNK_UNAVAILA
 
 **Tests.** `SchedulerTest.aTaskIsNotSuspectIfOneOfItsTwoLostWorkersStillAnswers`, `ReducersTest.aPartitionKeepsAnotherChoiceWhenAllButOneAreAvoided`, and `ClusterExecutorTest.connectionsThatBreakOnEveryCopyCostOnlyTheUnfinishedTasks`.
 `ClusterExchangeTest.aCoordinatorThatDiesCostsNoFinishedPass` is still expected to fail.
+
+## What going on after a coordinator's loss would take
+
+It isn't built. Workers keep runs for 20 s after the last word of their coordinator, which is long enough. But a second coordinator can't use them:
+
+| It lacks | Because |
+|---|---|
+| which attempt's runs counted, and the groups that tasks returned inline | only the first coordinator saw the outputs. Runs alone aren't the pass's whole result |
+| a way to know that its pass is the same pass | the shared bytes have a random exchange ID, a random number for the layout, and a patience that follows the clock |
+| the same later passes | partitions follow the workers that are fit just then, and a query may start again under another plan, or on a projection that has since been built |
+
+The way that looks safe: send each finished pass's outputs to the query's home, keyed by a digest of the pass without those fields, and have the next coordinator replay only exact matches, under the first one's exchange ID.
+That adds a message of up to 128 MB to each pass with many groups, to save a rerun when a coordinator dies. Projections now take the exchange out of most such queries, so measure how many long ones are left first.

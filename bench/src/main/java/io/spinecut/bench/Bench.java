@@ -9,6 +9,7 @@ import io.spinecut.bench.engine.MatrixCommand;
 import io.spinecut.bench.engine.NumbersCommand;
 import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.AnalystsCommand;
+import io.spinecut.bench.load.AppendStreamCommand;
 import io.spinecut.bench.load.AppendsCommand;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.FloodCommand;
@@ -46,6 +47,7 @@ public final class Bench {
             .addSubcommand("shapes", new ShapesCommand(terminal))
             .addSubcommand("forms", new FormsCommand(terminal))
             .addSubcommand("appends", new AppendsCommand(terminal))
+            .addSubcommand("append-stream", new AppendStreamCommand(terminal))
             .addSubcommand("nest", new NestCommand(terminal))
             .addSubcommand("keys", new KeysCommand(terminal))
             .addSubcommand("analysts", new AnalystsCommand(terminal))

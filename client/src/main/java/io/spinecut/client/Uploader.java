@@ -51,6 +51,9 @@ final class Uploader {
   /** Enough to tell a compressed source, and too little to be saved. */
   private static final long PROBE_BYTES = 32;
 
+  /** An append at the root of up to this size, sent whole, is committed together with others. */
+  private static final long SMALL_APPEND_BYTES = 1 << 20;
+
   private static final long SMALL_GAP_BYTES = 8 << 20;
   private static final Duration STALL = Duration.ofSeconds(20);
 
@@ -155,7 +158,7 @@ final class Uploader {
   }
 
   private DocumentVersion sendAndCommit(SavedRanges begun) {
-    if (upload.isConverted()) {
+    if (upload.isConverted() || isSmallAppend(begun)) {
       return sendWhole(begun);
     }
     if (begun.committed() && !begun.json().has("sourceCrc32c")) {
@@ -179,6 +182,14 @@ final class Uploader {
     SavedRanges committed = finish(saved);
     verifyWhole(committed, !saved.committed());
     return new DocumentVersion(committed.json().object("version"));
+  }
+
+  private boolean isSmallAppend(SavedRanges begun) {
+    return "".equals(upload.under())
+        && upload.source().size().orElse(END) <= SMALL_APPEND_BYTES
+        && parts.uploaders() == 1
+        && !begun.committed()
+        && begun.json().list("checks").isEmpty();
   }
 
   /** Checksums are of unpacked bytes, and only the cluster knows what it would unpack. */

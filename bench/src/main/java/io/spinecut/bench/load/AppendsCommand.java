@@ -208,7 +208,7 @@ public final class AppendsCommand extends BaseCommand {
         way.shape, way.notation, bytes, SyntheticDocument.NATURAL_DEPTH, random.nextInt(1 << 30));
   }
 
-  private static Source sized(InputStream text, long bytes) {
+  static Source sized(InputStream text, long bytes) {
     return new Source() {
       @Override
       public InputStream open(long offset) {

@@ -10,7 +10,6 @@ import io.spinecut.checker.model.Recipe;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 
 /**
  * Appends that race on one document, whose older versions are removed meanwhile, and now and then
@@ -73,8 +73,12 @@ public final class Growers {
       replace(client, Growth.draw(random, FIRST_NODES));
       return;
     }
-    for (Sent sent : race(random)) {
-      note(sent.reply, latest().with(sent.append.source, sent.append.target));
+    Map<Long, List<Sent>> byVersion =
+        race(random).stream()
+            .collect(
+                Collectors.groupingBy(it -> it.reply.version(), TreeMap::new, Collectors.toList()));
+    for (List<Sent> together : byVersion.values()) {
+      note(together.getFirst().reply, grown(client, together));
     }
     List<Long> numbers = new ArrayList<>(versions.keySet());
     examine(client, numbers.getLast());
@@ -203,7 +207,40 @@ public final class Growers {
     }
   }
 
-  /** In the order of their versions. */
+  /**
+   * The latest with the appends of one version. Only those at the root may share one, and only its
+   * export tells their order. If no order fits, the examination finds that out.
+   */
+  private Growth grown(Client client, List<Sent> together) throws InterruptedException {
+    List<Growth> orders = inEachOrder(latest(), together);
+    if (together.size() == 1 || !together.getFirst().reply.succeeded()) {
+      return orders.getFirst();
+    }
+    long number = together.getFirst().reply.version();
+    api.history()
+        .observe(
+            Promise.NO_SECOND_VERSION,
+            together.stream().allMatch(sent -> sent.append.atRoot),
+            "%d appends made version %d of %s".formatted(together.size(), number, document));
+    Reply export =
+        client.persist(url -> api.call(url, "GET", path("/content?version=" + number), Map.of()));
+    Growth found = new Growth(export.body().asText().strip());
+    return orders.contains(found) ? found : orders.getFirst();
+  }
+
+  private static List<Growth> inEachOrder(Growth base, List<Sent> appends) {
+    if (appends.isEmpty()) {
+      return List.of(base);
+    }
+    List<Growth> results = new ArrayList<>();
+    for (int first = 0; first < appends.size(); first++) {
+      List<Sent> rest = new ArrayList<>(appends);
+      Append append = rest.remove(first).append;
+      results.addAll(inEachOrder(base.with(append.source, append.target), rest));
+    }
+    return results;
+  }
+
   private List<Sent> race(Random random) throws InterruptedException {
     List<String> ids = latest().ids();
     List<Callable<Sent>> racers = new ArrayList<>();
@@ -216,10 +253,7 @@ public final class Growers {
       racers.add(() -> new Sent(append, send(append, own)));
     }
     try (ExecutorService beside = Executors.newCachedThreadPool()) {
-      return beside.invokeAll(racers).stream()
-          .map(Future::resultNow)
-          .sorted(Comparator.comparingLong(sent -> sent.reply.version()))
-          .toList();
+      return beside.invokeAll(racers).stream().map(Future::resultNow).toList();
     }
   }
 

@@ -143,7 +143,7 @@ public final class StatusRoutes {
                 isLimited(caller) && status.inTouch()
                     ? view.suspendedRetentions(caller::sees)
                     : view.suspendedRetentions());
-    warnings.get().forEach(body.putArray("warnings")::add);
+    warnings.get().forEach(warning -> body.withArrayProperty("warnings").add(warning));
     body.putObject("catalog")
         .put("leader", status.leader())
         .put("voters", status.voters().size())

@@ -23,7 +23,8 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** Makes an upload's complete drafts into the next version, by a {@link Splice} on the latest. */
-record Appender(Services services, Manifests manifests, Targets targets, Turns turns) {
+record Appender(
+    Services services, Manifests manifests, Targets targets, Turns turns, KnownSites sites) {
   private static final int TRIES = 10;
 
   /** A document of this size has slices of 16 MiB. Larger ones would make an append slow. */
@@ -95,7 +96,7 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
             storedTypes(upload.user(), base, upload.under().orElseThrow())
                 .requireAlike(skipped.types());
             keepForBackup(base);
-            return new Splicing(services, finisher, upload, base, manifests.load(base))
+            return new Splicing(services, sites, finisher, upload, base, manifests.load(base))
                 .run(target, name -> inherited(upload, base, name), skipped);
           });
     }

@@ -17,8 +17,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -78,10 +80,15 @@ final class NewFiles {
    */
   Stored makeOnEach(List<Long> preferred, Holding holding, Maker maker) {
     List<Member> team = persist(() -> team(preferred));
+    Map<Member, Long> nanos = new ConcurrentHashMap<>();
     List<Optional<Product>> products =
         peers
             .concurrency()
-            .map(team, Conventions.COPIES, worker -> tryToMake(worker, holding, maker));
+            .map(
+                team,
+                Conventions.COPIES,
+                it -> timed(it, nanos, () -> tryToMake(it, holding, maker)));
+    roster.suspects().compare(nanos);
     List<Product> made = products.stream().flatMap(Optional::stream).toList();
     Optional<Product> agreed =
         made.stream().max(Comparator.comparingInt(each -> Collections.frequency(made, each)));
@@ -98,6 +105,13 @@ final class NewFiles {
       }
     }
     return store(preferred, holding, maker);
+  }
+
+  private <T> T timed(Member worker, Map<Member, Long> nanos, Supplier<T> call) {
+    long start = peers.concurrency().nanoTime();
+    T result = call.get();
+    nanos.put(worker, peers.concurrency().nanoTime() - start);
+    return result;
   }
 
   private Optional<Product> tryToMake(Member worker, Holding holding, Maker maker) {

@@ -3,8 +3,10 @@ package io.spinecut.cluster.ingest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.MessageLite;
 import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -16,12 +18,16 @@ import io.spinecut.cluster.scheduler.proto.Failure;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.formats.Format;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /**
@@ -42,6 +48,7 @@ final class OpenUpload {
   private volatile int attempt;
   private volatile Runnable beforeCommit = () -> {};
   private volatile Optional<Rewrite> rewrite = Optional.empty();
+  private volatile Function<VersionInfo, List<Command.Joined>> joined = _ -> List.of();
 
   OpenUpload(Catalog catalog, Upload upload) {
     this.catalog = catalog;
@@ -172,6 +179,30 @@ final class OpenUpload {
     beforeCommit = check;
   }
 
+  /** Run often, it renews the lease, shows uploaders that work goes on, and notices an abort. */
+  Runnable heartbeat(Peers peers) {
+    var beatNanos = new AtomicLong(peers.concurrency().nanoTime());
+    return () -> {
+      long now = peers.concurrency().nanoTime();
+      long last = beatNanos.get();
+      long interval = peers.settings().checkpointInterval().toNanos();
+      if (now - last >= interval && beatNanos.compareAndSet(last, now)) {
+        try {
+          saveProgress("sealing", Int64Value.of(now));
+        } catch (SpinecutException e) {
+          if (!e.retryable()) {
+            throw e;
+          }
+        }
+      }
+    };
+  }
+
+  /** Its source is made of those of other appends, which then commit with it. */
+  void join(Function<VersionInfo, List<Command.Joined>> appends) {
+    joined = appends;
+  }
+
   /** It then commits only directly after this version of its document. */
   void follow(Version read) {
     rewrite = Optional.of(Rewrite.of(catalog, read));
@@ -182,7 +213,9 @@ final class OpenUpload {
     rewrite.ifPresent(Rewrite::requireLatest);
   }
 
-  Version commit(Placement placement, ByteString info, Catalog.Sharing sharing) {
+  Version commit(Placement placement, ByteString info, Catalog.Sharing shared) {
+    VersionInfo whole = VersionInfo.of(Version.newBuilder().setInfo(info).build());
+    var sharing = new Catalog.Sharing(shared.base(), shared.segments(), joined.apply(whole));
     return asLatest(latest -> {
       beforeCommit.run();
       return rewrite

@@ -31,6 +31,9 @@ final class Receiver {
   /** Finished slices cost no memory, so this many may wait for a slow one before them. */
   private static final int MAX_WAITING = 4_096;
 
+  /** Up to here, to tokenize costs less than to copy. */
+  private static final int MOST_TOKENIZED_ON_EACH = 128 << 10;
+
   private record Job(Pending<SavedSlice> slice, UploadStatus.Check readSoFar) {}
 
   private final Services services;
@@ -38,13 +41,27 @@ final class Receiver {
   private final SliceSizes sizes;
   private final Dealer dealer;
   private final int maxInFlight;
+  private final boolean tokenizesOnEach;
   private final Queue<Job> jobs = new ArrayDeque<>();
   private final Queue<Pending<SavedSlice>> inFlight = new ArrayDeque<>();
   private final List<SavedSlice> saved = new ArrayList<>();
   private boolean malformed;
 
   Receiver(Services services, OpenUpload upload) {
-    List<Member> workers = services.roster().workers();
+    this(services, upload, services.roster().workers(), false);
+  }
+
+  /**
+   * For a small source that others wait behind. It goes round slow workers, and has all three
+   * holders tokenize a slice, which spares the round in which two would copy its draft.
+   */
+  static Receiver inHaste(Services services, OpenUpload upload) {
+    return new Receiver(services, upload, services.roster().quickWorkers(), true);
+  }
+
+  private Receiver(
+      Services services, OpenUpload upload, List<Member> workers, boolean tokenizesOnEach) {
+    this.tokenizesOnEach = tokenizesOnEach;
     this.services = services;
     this.upload = upload;
     this.dealer = new Dealer(upload.id(), workers);
@@ -140,17 +157,16 @@ final class Receiver {
 
   private SavedSlice.Builder save(
       TokenizeRequest request, SliceMemory.Payload payload, List<Long> group, int turn) {
+    NewFiles.Maker tokenizer =
+        (worker, target) ->
+            services
+                .network()
+                .ingest(worker.getAddress())
+                .tokenize(request.toBuilder().setTarget(target).build(), payload.pages());
     NewFiles.Stored draft =
-        services
-            .newFiles()
-            .store(
-                group,
-                upload.drafts(),
-                (worker, target) ->
-                    services
-                        .network()
-                        .ingest(worker.getAddress())
-                        .tokenize(request.toBuilder().setTarget(target).build(), payload.pages()));
+        tokenizesOnEach && request.getPayloadBytes() <= MOST_TOKENIZED_ON_EACH
+            ? services.newFiles().makeOnEach(group, upload.drafts(), tokenizer)
+            : services.newFiles().store(group, upload.drafts(), tokenizer);
     return SavedSlice.newBuilder()
         .setDraft(
             SavedFile.newBuilder().setFile(draft.product().getFile()).addAllDisks(draft.disks()))

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.ingest.proto.SavedFile;
 import io.spinecut.cluster.storage.FileName;
@@ -32,7 +33,7 @@ final class Roster {
 
   Roster(Peers peers) {
     this.peers = peers;
-    suspects = new Suspects(peers.concurrency(), peers.settings().callTimeout().multipliedBy(3));
+    suspects = peers.suspects();
   }
 
   Suspects suspects() {
@@ -44,13 +45,25 @@ final class Roster {
     return peers.view().members().stream().filter(Spread::takesCopies).toList();
   }
 
+  /** The same without the slow ones, if the rest are on as many racks and enough machines. */
+  List<Member> quickWorkers() {
+    List<Member> all = workers();
+    List<Member> quick = all.stream().filter(it -> !suspects.isSlow(it)).toList();
+    List<Member> sound = quick.stream().filter(it -> !suspects.contains(it)).toList();
+    return Spread.machines(sound) >= Conventions.COPIES
+            && Spread.labelledRacks(quick) == Spread.labelledRacks(all)
+        ? quick
+        : all;
+  }
+
   /** The member with the fewest jobs for its cores; a suspect only if all are. */
   Member idlest(List<Member> team) {
     return team.stream()
         .min(
             Comparator.comparingLong(suspects::nanosLeft)
-                .thenComparingDouble(
-                    w -> (jobs.getOrDefault(w.getDiskId(), 0) + 1.0) / Math.max(1, w.getCores())))
+                .thenComparingDouble(w ->
+                    (jobs.getOrDefault(w.getDiskId(), 0) + (suspects.isSlow(w) ? 3.0 : 1.0))
+                        / Math.max(1, w.getCores())))
         .orElseThrow();
   }
 
@@ -84,7 +97,9 @@ final class Roster {
   private List<Source> sources(Collection<Long> disks, LongFunction<Holding> folders) {
     return disks.stream()
         .flatMap(disk -> peers.view().holder(disk).stream())
-        .sorted(Comparator.comparing(w -> MemberStates.isDead(w) || suspects.contains(w)))
+        .sorted(
+            Comparator.comparing((Member w) -> MemberStates.isDead(w) || suspects.contains(w))
+                .thenComparing(suspects::isSlow))
         .map(worker -> Holdings.source(worker.getAddress(), folders.apply(worker.getDiskId())))
         .toList();
   }

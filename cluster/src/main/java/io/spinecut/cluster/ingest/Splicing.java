@@ -20,11 +20,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** One try at an append: has the workers carry out a {@link Splice} on one base, and commits. */
 record Splicing(
-    Services services, Finisher finisher, OpenUpload upload, Version base, Manifest before) {
+    Services services,
+    KnownSites sites,
+    Finisher finisher,
+    OpenUpload upload,
+    Version base,
+    Manifest before) {
   /** {@code inherited} gives the value that the target inherits for an attribute. */
   Version run(Targets.Element target, UnaryOperator<String> inherited, SkippedLines skipped) {
     Manifest source = finisher.sealBelow(target.depth()).with(skipped.columns());
@@ -71,13 +77,22 @@ record Splicing(
             .setSlot(probe.slot())
             .setForText(probe.forText())
             .setAt(probe.at());
+    Supplier<ByteString> ask =
+        () ->
+            near(
+                    chunk,
+                    (worker, at) ->
+                        service(worker)
+                            .probe(request.setTarget(at).setChunk(copies(chunk, worker)).build()))
+                .getReport();
     ByteString site =
-        near(
-                chunk,
-                (worker, at) ->
-                    service(worker)
-                        .probe(request.setTarget(at).setChunk(copies(chunk, worker)).build()))
-            .getReport();
+        chunk < before.chunkCount()
+            ? sites.get(
+                before.chunk(chunk).seenFromOutside(base.getUploadId()).segment(),
+                file(chunk),
+                probe,
+                ask)
+            : ask.get();
     return site.isEmpty() ? Optional.empty() : Optional.of(Site.fromBytes(site.toByteArray()));
   }
 

@@ -2,6 +2,7 @@ package io.spinecut.cluster.ingest;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
@@ -41,6 +42,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -55,6 +57,9 @@ import org.jspecify.annotations.Nullable;
 public final class Uploads {
   /** An upload without a key can't be resumed, so its drafts aren't kept long after a crash. */
   private static final Duration KEYLESS_LEASE = Duration.ofMinutes(10);
+
+  /** That of a batch of appends waits for no client, but only for calls to workers. */
+  private static final int BATCH_LEASE_TIMEOUTS = 12;
 
   /** A request's buffers besides the splitter's window. */
   private static final int REQUEST_BYTES = 2 << 20;
@@ -132,6 +137,8 @@ public final class Uploads {
   private final Checkpoints checkpoints;
   private final Manifests manifests;
   private final Appender appender;
+  private final AppendBatches batches;
+  private volatile Optional<AppendHomes> homes = Optional.empty();
   private final RandomGenerator random;
   private final DecoderMemory decoders = DecoderMemory.forThisProcess();
   private final MarkupMemory prologs = new MarkupMemory(MemoryUse.MARKUP.room());
@@ -151,8 +158,19 @@ public final class Uploads {
     this.services = new Services(peers, network, roster, new NewFiles(peers, roster), memory);
     this.checkpoints = new Checkpoints(services);
     this.manifests = manifests;
-    this.appender = new Appender(services, manifests, targets, new Turns(peers));
+    var sites = new KnownSites(peers.concurrency());
+    this.appender = new Appender(services, manifests, targets, new Turns(peers), sites);
+    this.batches = new AppendBatches(this, peers, pool.room(MemoryUse.WAITING_APPENDS));
     this.random = random;
+  }
+
+  /** Without this, it commits together only the appends that it is sent itself. */
+  public void sendAppendsTo(AppendHomes others) {
+    homes = Optional.of(others);
+  }
+
+  AppendBatches batches() {
+    return batches;
   }
 
   public Fetches fetches(FetchService network) {
@@ -279,17 +297,74 @@ public final class Uploads {
       Supplier<SkippedLines> skipped,
       UnaryOperator<SpinecutException> explain)
       throws IOException {
-    RangeInput input =
-        request.key().isEmpty() ? new RangeInput(text, 0, true) : RangeInput.digesting(text);
-    Optional<Version> made =
-        record.hasVersion()
-            ? Optional.empty()
-            : store(request, record, dtd, input, skipped, explain);
-    Version version = made.orElseGet(() -> find(request.user(), record.getId()).getVersion());
-    if (!isSource(request, dtd, input, version)) {
-      throw madeFromOtherBytes(version);
+    var upload = new OpenUpload(catalog, record);
+    boolean mayWait =
+        !record.hasVersion()
+            && dtd == null
+            && request.sizeHint() <= AppendBatches.MOST_APPEND_BYTES
+            && batches.mayTake(upload);
+    try (var memory = batches.memory()) {
+      InputStream source = text;
+      Optional<WaitingAppend> small = Optional.empty();
+      if (mayWait) {
+        var leased = new RangeInput(text, 0, true);
+        leased.afterEachRead(upload.keeper(services.peers().concurrency()));
+        SourceHead head = SourceHead.read(leased, AppendBatches.MOST_APPEND_BYTES, memory);
+        source = head.replay();
+        small =
+            head.whole()
+                .filter(whole -> AppendBatches.mayTake(whole, skipped.get()))
+                .map(whole -> new WaitingAppend(record, whole, skipped.get()));
+      }
+      RangeInput input =
+          request.key().isEmpty() ? new RangeInput(source, 0, true) : RangeInput.digesting(source);
+      Storing storing =
+          small
+              .<Storing>map(append -> () -> commitInBatch(request, append))
+              .orElse(() -> {
+                SavedWork work = receiveWhole(upload, record.getAttempt(), dtd, input);
+                request.delivery().requireAwaited();
+                return finish(upload, work, skipped.get());
+              });
+      Optional<Version> made =
+          record.hasVersion() ? Optional.empty() : store(request, upload, storing, explain);
+      Version version = made.orElseGet(() -> find(request.user(), record.getId()).getVersion());
+      if (!isSource(request, dtd, input, version)) {
+        throw madeFromOtherBytes(version);
+      }
+      return made.orElseGet(() -> show(request.user(), record.getId()).getVersion());
     }
-    return made.orElseGet(() -> show(request.user(), record.getId()).getVersion());
+  }
+
+  /** One way to make a whole body into a version. */
+  private interface Storing {
+    Version run() throws IOException;
+  }
+
+  private Version commitInBatch(Request request, WaitingAppend append) {
+    request.delivery().requireAwaited();
+    try {
+      return homes.flatMap(it -> it.send(append)).orElseGet(() -> batches.commit(append));
+    } catch (SpinecutException e) {
+      // A home whose reply was lost is the only rival that a request without a key can have.
+      return (request.key().isEmpty()
+              ? catalog.upload(append.upload().getId())
+              : Optional.<Upload>empty())
+          .filter(Upload::hasVersion)
+          .orElseThrow(() -> e)
+          .getVersion();
+    }
+  }
+
+  /** Commits an append from memory, with the others that its text is made of. */
+  Version store(WaitingAppend append, Function<VersionInfo, List<Command.Joined>> joined)
+      throws IOException {
+    var upload = new OpenUpload(catalog, append.upload());
+    upload.join(joined);
+    var input = new RangeInput(append.text().newInput(), 0, true);
+    var receiver = Receiver.inHaste(services, upload);
+    SavedWork work = receiveWhole(receiver, upload, append.upload().getAttempt(), null, input);
+    return finish(upload, work, append.table());
   }
 
   private static int checksum(byte @Nullable [] dtd) {
@@ -355,18 +430,10 @@ public final class Uploads {
 
   /** Empty if a rival under the same key has made the version. */
   private Optional<Version> store(
-      Request request,
-      Upload record,
-      byte @Nullable [] dtd,
-      RangeInput input,
-      Supplier<SkippedLines> skipped,
-      UnaryOperator<SpinecutException> explain)
+      Request request, OpenUpload upload, Storing storing, UnaryOperator<SpinecutException> explain)
       throws IOException {
-    OpenUpload upload = new OpenUpload(catalog, record);
     try {
-      SavedWork work = receiveWhole(upload, record.getAttempt(), dtd, input);
-      request.delivery().requireAwaited();
-      return Optional.of(finish(upload, work, skipped.get()));
+      return Optional.of(storing.run());
     } catch (IOException | RuntimeException e) {
       if (request.key().isEmpty()) {
         upload.abort();
@@ -400,8 +467,13 @@ public final class Uploads {
    */
   private SavedWork receiveWhole(
       OpenUpload upload, int series, byte @Nullable [] dtd, RangeInput input) throws IOException {
+    return receiveWhole(new Receiver(services, upload), upload, series, dtd, input);
+  }
+
+  private SavedWork receiveWhole(
+      Receiver receiver, OpenUpload upload, int series, byte @Nullable [] dtd, RangeInput input)
+      throws IOException {
     input.afterEachRead(upload.keeper(services.peers().concurrency()));
-    Receiver receiver = new Receiver(services, upload);
     try (var _ = admit(receiver);
         var heap = prologs.share()) {
       Splitter splitter = open(upload, input, dtd, receiver.sizes().most(), heap);
@@ -500,12 +572,23 @@ public final class Uploads {
     return open(request, source.setOrder(order).setListing(listing));
   }
 
+  /** For the joined sources of several appends, which has no key and no DTD. */
+  Upload openBatch(Request request) {
+    Duration lease = services.peers().settings().callTimeout().multipliedBy(BATCH_LEASE_TIMEOUTS);
+    return open(request, SourceDescription.newBuilder(), lease);
+  }
+
   private Upload open(Request request, int dtdChecksum, String dtdDigest, int fingerprint) {
     var source = SourceDescription.newBuilder().setDtdChecksum(dtdChecksum).setDtdDigest(dtdDigest);
     return open(request, source.setFingerprint(fingerprint));
   }
 
   private Upload open(Request request, SourceDescription.Builder source) {
+    Duration keyed = services.peers().settings().uploadLease();
+    return open(request, source, request.key().isEmpty() ? KEYLESS_LEASE : keyed);
+  }
+
+  private Upload open(Request request, SourceDescription.Builder source, Duration lease) {
     long sizeHint = request.sizeHint();
     SpinecutException unfit = null;
     try {
@@ -524,11 +607,7 @@ public final class Uploads {
     source.setFormat(request.format().toString()).setSizeHint(sizeHint);
     request.under().ifPresent(source::setUnder);
     source.setDropsRootAttributes(request.dropsRootAttributes());
-    Upload record =
-        beginInCatalog(
-            request,
-            source,
-            request.key().isEmpty() ? KEYLESS_LEASE : services.peers().settings().uploadLease());
+    Upload record = beginInCatalog(request, source, lease);
     OpenUpload first = new OpenUpload(catalog, record);
     Optional<String> difference = difference(first, request, source.build());
     if (difference.isPresent()) {

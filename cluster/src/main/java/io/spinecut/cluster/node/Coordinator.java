@@ -1,6 +1,5 @@
 package io.spinecut.cluster.node;
 
-import io.spinecut.cluster.security.ReloadingKey;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
@@ -27,6 +26,8 @@ import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.derive.Derivations;
 import io.spinecut.cluster.exchange.Exchanger;
+import io.spinecut.cluster.ingest.AppendEndpoint;
+import io.spinecut.cluster.ingest.AppendHomes;
 import io.spinecut.cluster.projections.LostBuilds;
 import io.spinecut.cluster.projections.ProjectionAdvisor;
 import io.spinecut.cluster.projections.ProjectionBudget;
@@ -52,6 +53,7 @@ import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.cluster.security.ReloadingKey;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Standing;
 import io.spinecut.tree.DocumentSet;
@@ -104,6 +106,7 @@ final class Coordinator {
         parts.add(
             CoordinatorStorage.start(
                 config.id(), catalog, view, transfers, new QueryTargets(started::join)));
+    storage.uploads().sendAppendsTo(new AppendHomes(link.voters()::seats, transfers::get));
     advisor = new ProjectionAdvisor(catalog, view, projecting);
     projections = new ProjectionChooser(view, advisor::note);
     documents = new NamedDocuments(storage.manifests()::load);
@@ -115,10 +118,12 @@ final class Coordinator {
       NodeIdentity identity,
       CatalogLink link,
       BooleanSupplier leads,
+      AppendEndpoint appends,
       Consumer<String> onStop,
       Parts parts) {
-    return new Coordinator(config, identity, link, parts)
-        .serve(config, identity, link, leads, onStop, parts);
+    var coordinator = new Coordinator(config, identity, link, parts);
+    appends.serve(coordinator.storage.uploads());
+    return coordinator.serve(config, identity, link, leads, onStop, parts);
   }
 
   private ApiServer serve(
@@ -130,7 +135,15 @@ final class Coordinator {
       Parts parts) {
     Catalog catalog = link.catalog();
     Monitor monitor =
-        new Monitor(config.id(), link, view, channels, transfers, dispatcher, storage.standing());
+        new Monitor(
+            config.id(),
+            link,
+            view,
+            channels,
+            transfers,
+            dispatcher,
+            storage.standing(),
+            storage.suspects());
     parts.add(new Chore("view", Duration.ZERO, REFRESH, this::refresh));
     parts.add(new Chore("heartbeats", Duration.ZERO, Monitor.TICK, monitor::tick));
     parts.add(new Chore("worker-states", Monitor.REVIEW, Monitor.REVIEW, monitor::review));

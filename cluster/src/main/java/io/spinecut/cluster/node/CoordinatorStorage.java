@@ -31,6 +31,7 @@ import io.spinecut.cluster.storage.RemoteStorage;
 import io.spinecut.cluster.storage.Standing;
 import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.StrayCopies;
+import io.spinecut.cluster.storage.Suspects;
 import io.spinecut.tree.memory.MemoryPool;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -131,6 +132,10 @@ public final class CoordinatorStorage implements AutoCloseable {
 
   Standing standing() {
     return peers.standing();
+  }
+
+  Suspects suspects() {
+    return peers.suspects();
   }
 
   Uploads uploads() {

@@ -15,6 +15,7 @@ import io.spinecut.cluster.scheduler.proto.HeartbeatsGrpc;
 import io.spinecut.cluster.scheduler.proto.PingRequest;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Standing;
+import io.spinecut.cluster.storage.Suspects;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,7 @@ final class Monitor {
   private final Channels transfers;
   private final Dispatcher dispatcher;
   private final Standing standing;
+  private final Suspects suspects;
   private final Disputes disputes;
   private final Map<String, Watch> watches = new ConcurrentHashMap<>();
   private volatile boolean outdone;
@@ -67,7 +69,9 @@ final class Monitor {
       Channels channels,
       Channels transfers,
       Dispatcher dispatcher,
-      Standing standing) {
+      Standing standing,
+      Suspects suspects) {
+    this.suspects = suspects;
     this.standing = standing;
     this.node = node;
     this.catalog = link.catalog();
@@ -234,6 +238,7 @@ final class Monitor {
     @Override
     public void onNext(Heartbeat heartbeat) {
       answeredNanos = System.nanoTime();
+      suspects.setSilent(member, false);
       settle(heartbeat, 0);
     }
 
@@ -251,7 +256,11 @@ final class Monitor {
         return;
       }
       settle(null, failingNanos + since);
-      if (late && failingNanos > STALLED_AFTER.toNanos()) {
+      boolean isStalled = late && failingNanos > STALLED_AFTER.toNanos();
+      if (isStalled || !late) {
+        suspects.setSilent(member, true);
+      }
+      if (isStalled) {
         transfers.abandon(member.getAddress());
       }
     }

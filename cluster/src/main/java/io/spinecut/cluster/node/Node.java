@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.consensus.Voter;
 import io.spinecut.cluster.catalog.consensus.VoterConfig;
 import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.ingest.AppendEndpoint;
 import io.spinecut.cluster.queries.RecentAnswers;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
@@ -164,6 +165,7 @@ public final class Node implements AutoCloseable {
     Channels channels = parts.add(new Channels(identity));
     parts.add(new Chore("witness", Witness.SAVE_INTERVAL, Witness.SAVE_INTERVAL, witness::save));
     OwnVoter own = null;
+    var appends = new AppendEndpoint();
     if (config.role() == NodeConfig.Role.CATALOG) {
       Voter voter = parts.add(Voter.start(voterConfig(config), channels, failure::complete));
       parts.add(
@@ -171,7 +173,7 @@ public final class Node implements AutoCloseable {
               config.host(),
               config.port(),
               identity,
-              List.of(voter.service(), voter.relay(), witness, new RecentAnswers())));
+              List.of(voter.service(), voter.relay(), witness, new RecentAnswers(), appends)));
       own = new OwnVoter(voterConfig(config).address(), voter.service());
     }
     Catalog catalog = parts.add(RemoteCatalog.connect(channels, voters, witness, own));
@@ -186,7 +188,7 @@ public final class Node implements AutoCloseable {
     }
     if (config.servesApi()) {
       BooleanSupplier leads = own == null ? () -> false : own::leads;
-      api = Coordinator.start(config, identity, link, leads, failure::complete, parts);
+      api = Coordinator.start(config, identity, link, leads, appends, failure::complete, parts);
     }
     LOG.atInfo()
         .addKeyValue("node", config.id())

@@ -12,7 +12,8 @@ public record Peers(
     Concurrency concurrency,
     StorageSettings settings,
     Census census,
-    Standing standing) {
+    Standing standing,
+    Suspects suspects) {
 
   public Peers(
       Catalog catalog,
@@ -27,7 +28,8 @@ public record Peers(
         concurrency,
         settings,
         new Census(),
-        new Standing(catalog, concurrency));
+        new Standing(catalog, concurrency),
+        new Suspects(concurrency, settings.callTimeout().multipliedBy(3)));
   }
 
   public StorageService storage(Member worker) {

@@ -63,7 +63,7 @@ public final class Spread {
         + machines(workers.stream().filter(it -> it.getRack().isEmpty()).toList());
   }
 
-  static long labelledRacks(Collection<Member> workers) {
+  public static long labelledRacks(Collection<Member> workers) {
     return workers.stream().map(Member::getRack).filter(rack -> !rack.isEmpty()).distinct().count();
   }
 

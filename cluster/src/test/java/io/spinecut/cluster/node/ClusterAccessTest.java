@@ -281,7 +281,7 @@ class ClusterAccessTest {
         .isInstanceOf(UncheckedIOException.class);
     ApiUser plain = new ApiUser(URI.create(url.toString().replace("https", "http")), "");
     assertThatThrownBy(() -> plain.get("/health")).isInstanceOf(UncheckedIOException.class);
-    assertThat(secure.get("/v1/status").json().get("warnings")).isEmpty();
+    assertThat(secure.get("/v1/status").json().has("warnings")).isFalse();
     cluster.stop("qtls");
   }
 

@@ -19,6 +19,7 @@ public enum MemoryUse {
 
   // A coordinator's, for uploads and exports.
   TRANSFERS(2 / 15.0),
+  WAITING_APPENDS(1 / 32.0),
   SLICES_SENT(4 / 15.0),
   DECODERS(1 / 4.0),
   MARKUP(1 / 4.0),

@@ -91,12 +91,12 @@ final class Appends {
     assertThat(listed())
         .as("ONCE")
         .containsExactlyElementsOf(
-            LongStream.rangeClosed(1, clients.size() + 1)
+            LongStream.rangeClosed(1, clients.stream().map(Appends::made).distinct().count() + 1)
                 .boxed()
                 .filter(it -> !removed.contains(it))
                 .toList());
     for (Version version : cluster.catalog.versions(DOCUMENT)) {
-      invariants.exact(version, Sample.xml(text(version.getNumber())));
+      invariants.exact(version, texts(version.getNumber()).stream().map(Sample::xml).toList());
     }
   }
 
@@ -106,14 +106,34 @@ final class Appends {
         : Objects.requireNonNull(client.acknowledged).getNumber();
   }
 
-  private String text(long number) {
+  /** Appends at the root may share a version, in any order. */
+  private List<String> texts(long number) {
     if (number == 1) {
-      return first;
+      return List.of(first);
     }
-    Client maker = clients.stream().filter(it -> made(it) == number).findAny().orElseThrow();
-    String end = maker.request.under().orElseThrow().isEmpty() ? "</r>" : "</s>";
-    String added = new String(maker.sample.source(), UTF_8).replaceAll("</?w>", "");
-    return text(Objects.requireNonNull(bases.get(number))).replace(end, added + end);
+    List<Client> makers = clients.stream().filter(it -> made(it) == number).toList();
+    assertThat(makers.size() == 1 || makers.stream().allMatch(Appends::isAtRoot))
+        .as("ONCE: an append under a query has a version of its own")
+        .isTrue();
+    assertThat(makers).as("ONCE: the makers of version " + number).isNotEmpty();
+    return texts(Objects.requireNonNull(bases.get(number))).stream()
+        .flatMap(base -> inEachOrder(base, makers).stream())
+        .toList();
+  }
+
+  private static List<String> inEachOrder(String base, List<Client> makers) {
+    List<String> texts = new ArrayList<>(makers.isEmpty() ? List.of(base) : List.of());
+    for (Client maker : makers) {
+      String end = isAtRoot(maker) ? "</r>" : "</s>";
+      String added = new String(maker.sample.source(), UTF_8).replaceAll("</?w>", "");
+      List<Client> rest = makers.stream().filter(it -> !it.equals(maker)).toList();
+      texts.addAll(inEachOrder(base.replace(end, added + end), rest));
+    }
+    return texts;
+  }
+
+  private static boolean isAtRoot(Client client) {
+    return client.request.under().orElseThrow().isEmpty();
   }
 
   private List<Long> listed() {

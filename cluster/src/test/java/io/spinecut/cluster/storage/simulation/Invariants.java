@@ -188,18 +188,25 @@ public final class Invariants {
 
   /** EXACT: a version reads back as its source, ingested by one process in one slice, does. */
   public void exact(Version version, Sample sample) {
+    exact(version, List.of(sample));
+  }
+
+  /** The same for any one of some sources in one format. */
+  void exact(Version version, List<Sample> samples) {
     var coordinator = cluster.coordinators.getFirst();
     String text =
         coordinator.run(() -> {
           var out = new ByteArrayOutputStream();
           try {
-            Format format = sample.format();
+            Format format = samples.getFirst().format();
             coordinator.uploads().exports().export(version, format, out);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
           return out.toString(UTF_8);
         });
-    assertThat(text.equals(sample.outcome())).as("EXACT: version " + version.getNumber()).isTrue();
+    assertThat(samples.stream().map(Sample::outcome).anyMatch(text::equals))
+        .as("EXACT: version " + version.getNumber())
+        .isTrue();
   }
 }
