@@ -25,6 +25,9 @@ public final class ProjectionBudget {
   /** A new one counts as this old, since one query says little of how often it will be read. */
   private static final Duration LEAST_AGE = Duration.ofHours(1);
 
+  private static final Duration UNUSED = Duration.ofDays(7);
+  private static final Duration UNUSED_WHILE_CHANGING = Duration.ofHours(1);
+
   private final Catalog catalog;
   private final CatalogView view;
   private final long percent;
@@ -142,6 +145,17 @@ public final class ProjectionBudget {
     long age = Math.max(0, now - entry.getAddedAt()) + LEAST_AGE.toMillis();
     double saved = (double) entry.getQueryNanos() * (double) (entry.getUses() + 1);
     return saved / (double) age;
+  }
+
+  /**
+   * Whether an automatic one, whose build has just begun, has gone unread for too long to be worth
+   * that. Where versions follow quickly, so do the builds.
+   */
+  static boolean isIdle(ProjectionEntry entry, long lastBegunAt) {
+    long now = entry.getBegunAt();
+    boolean isChanging = now - lastBegunAt < UNUSED_WHILE_CHANGING.toMillis();
+    return entry.getAutomatic()
+        && now - entry.getUsedAt() > (isChanging ? UNUSED_WHILE_CHANGING : UNUSED).toMillis();
   }
 
   /** Of one copy of its build, or 0. */

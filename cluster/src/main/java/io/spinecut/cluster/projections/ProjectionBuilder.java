@@ -42,9 +42,6 @@ public final class ProjectionBuilder {
 
   private static final Duration SHELVED_FOR_FAULTS = Duration.ofHours(1);
 
-  /** An automatic one that no query has read for so long isn't built for another version. */
-  private static final Duration UNUSED = Duration.ofDays(7);
-
   private final String node;
   private final Catalog catalog;
   private final CatalogView view;
@@ -95,7 +92,7 @@ public final class ProjectionBuilder {
     var name = new ProjectionName(entry.getDocument(), entry.getId(), entry.getLatestVersion());
     String fault = "";
     try {
-      begin(name);
+      begin(name, entry.getBegunAt());
       view.refresh();
     } catch (SpinecutException e) {
       LOG.info("projection {} was not built: {}", name, reason(e));
@@ -105,11 +102,11 @@ public final class ProjectionBuilder {
     }
   }
 
-  private void begin(ProjectionName name) {
+  private void begin(ProjectionName name, long lastBegunAt) {
     ProjectionEntry entry = catalog.beginProjection(name);
-    if (entry.getAutomatic() && entry.getBegunAt() - entry.getUsedAt() > UNUSED.toMillis()) {
+    if (ProjectionBudget.isIdle(entry, lastBegunAt)) {
       catalog.shelveProjection(
-          name.document(), name.id(), Duration.ZERO, "no query has read it for a week");
+          name.document(), name.id(), Duration.ZERO, "no query has read it lately");
     } else if (ProjectionState.of(entry) == ProjectionState.PENDING) {
       attempt(entry, name);
     }

@@ -72,6 +72,16 @@ class ProjectionBudgetTest {
   }
 
   @Test
+  void anUnreadOneIsBuiltForADailyVersionButNotForEveryAppend() {
+    long day = Duration.ofDays(1).toMillis();
+    var unread = built("a", 1, 0).setBegunAt(NOW).setUsedAt(NOW - day);
+    assertThat(ProjectionBudget.isIdle(unread.build(), NOW - day)).isFalse();
+    assertThat(ProjectionBudget.isIdle(unread.build(), NOW - 60_000)).isTrue();
+    assertThat(ProjectionBudget.isIdle(unread.setUsedAt(NOW - 8 * day).build(), 0)).isTrue();
+    assertThat(ProjectionBudget.isIdle(unread.setAutomatic(false).build(), 0)).isFalse();
+  }
+
+  @Test
   void aGuessGoesFirst() {
     assertThat(excess(built("guess", 40, 999).setQueryNanos(0), built("asked", 70, 0)))
         .containsExactly("guess");

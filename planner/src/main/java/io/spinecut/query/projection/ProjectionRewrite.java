@@ -1,5 +1,7 @@
 package io.spinecut.query.projection;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
@@ -26,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,11 +164,14 @@ public final class ProjectionRewrite {
     }
     if (expr instanceof Expr.Flwor flwor) {
       if (!(Relations.aggregate(flwor) instanceof Aggregate aggregate)) {
-        return pairs(flwor, scope);
+        return pairs(flwor, null, scope);
       }
       return partOf(aggregate.keys()) instanceof Part part
           ? groups(flwor, aggregate, part, scope)
           : keysByGroup(flwor, aggregate, scope);
+    }
+    if (Relations.onlyArgument(expr, "count") instanceof Expr.Flwor counted) {
+      return pairs(counted, expr, scope);
     }
     if (Relations.distinctlyCounted(expr) instanceof Expr values) {
       return countOfKeys(expr, values, scope);
@@ -407,20 +413,51 @@ public final class ProjectionRewrite {
     return null;
   }
 
-  /** It loops over one side, and looks each row's matches up in the other. */
-  private @Nullable Shape pairs(Expr.Flwor flwor, Scope scope) {
+  /**
+   * It loops over one side, and looks each row's matches up in the other.
+   *
+   * @param count the call that counts the pairs, if that is what is read
+   */
+  private @Nullable Shape pairs(Expr.Flwor flwor, @Nullable Expr count, Scope scope) {
     if (!(Relations.join(flwor) instanceof Join join
         && partOf(join.left().keys()) instanceof Part left
-        && partOf(join.right().keys()) instanceof Part right
-        && (left.isUnique() || right.isUnique()))) {
+        && partOf(join.right().keys()) instanceof Part right)) {
       return null;
     }
     int at = flwor.position();
-    Loop many = right.isUnique() ? join.left() : join.right();
-    Loop one = right.isUnique() ? join.right() : join.left();
+    if (left.isUnique() || right.isUnique()) {
+      var rest = new Expr.Flwor(at, join.rest(), flwor.result());
+      return count == null
+          ? looped(flwor, right.isUnique() ? join : join.turned(), rest, it -> it, scope)
+          : null;
+    }
+    for (Join way : List.of(join, join.turned())) {
+      var pairs = new CountedPairs(way.left().variable(), way.right().variable());
+      if (count == null && pairs.grouped(join.rest(), flwor.result()) instanceof Expr.Flwor rest) {
+        return looped(flwor, way, rest, it -> it, scope);
+      }
+      if (count != null && pairs.countOfRow(join.rest(), flwor.result()) instanceof Expr each) {
+        var rest = new Expr.Flwor(at, join.rest(), each);
+        var _ = looped(count, way, rest, it -> Paths.call("sum", it), scope);
+        return Shape.VALUES;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Replaces an expression by a loop over a join's left side.
+   *
+   * @param rest what follows once the right side's variable has a row's matches
+   */
+  private Shape looped(
+      Expr replaced, Join join, Expr.Flwor rest, UnaryOperator<Expr> around, Scope scope) {
+    int at = rest.position();
+    Loop many = join.left();
+    Loop one = join.right();
     Expr key = Paths.from(new Expr.Variable(at, many.variable()), Paths.steps(many.keys().key()));
     Expr rows = new Expr.Variable(at, ROWS);
-    Shape row = rows(rows, many.keys().scan(), right.isUnique() ? left : right, scope).one();
+    Shape row = rows(rows, many.keys().scan(), requireNonNull(partOf(many.keys())), scope).one();
     Scope inner = scope.with(many.variable(), row).inLoop();
     Expr match = new Expr.Variable(at, GROUP);
     if (!(matches(match, new Lookup(one.keys(), key, List.of()), inner) instanceof Shape matched)) {
@@ -432,10 +469,10 @@ public final class ProjectionRewrite {
                 new Clause.For(at, many.variable(), null, rows),
                 new Clause.Let(at, one.variable(), match),
                 new Clause.Where(at, Paths.call("exists", new Expr.Variable(at, one.variable())))),
-            join.rest());
-    Expr nested = new Expr.Flwor(at, clauses, flwor.result());
-    replacements.put(flwor, () -> nested);
-    return coverage.flwor(join.rest(), flwor.result(), inner.with(one.variable(), matched), true);
+            rest.clauses());
+    Expr nested = around.apply(new Expr.Flwor(at, clauses, rest.result()));
+    replacements.put(replaced, () -> nested);
+    return coverage.flwor(rest.clauses(), rest.result(), inner.with(one.variable(), matched), true);
   }
 
   private @Nullable Shape matches(Expr expr, Lookup lookup, Scope scope) {

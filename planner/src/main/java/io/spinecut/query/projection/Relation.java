@@ -37,7 +37,11 @@ sealed interface Relation {
    *
    * @param rest the clauses on the pairs
    */
-  record Join(Loop left, Loop right, List<Clause> rest) implements Relation {}
+  record Join(Loop left, Loop right, List<Clause> rest) implements Relation {
+    Join turned() {
+      return new Join(right, left, rest);
+    }
+  }
 
   /** A side of a join, and the variable that has its row. */
   record Loop(String variable, Keys keys) {}

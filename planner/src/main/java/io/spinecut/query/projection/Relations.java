@@ -272,7 +272,7 @@ final class Relations {
         : null;
   }
 
-  private static @Nullable Expr onlyArgument(Expr expr, String function) {
+  static @Nullable Expr onlyArgument(Expr expr, String function) {
     return expr instanceof Expr.Call(_, String name, List<Expr> arguments)
             && name.equals(function)
             && arguments.size() == 1

@@ -139,7 +139,23 @@ class PlansTest {
     assertThat(plan(turned, repeating(unique, 1)).map(PlanWriter::key))
         .isPresent()
         .isEqualTo(plan(query, unique).map(PlanWriter::key));
-    assertThat(plan(query, repeating(unique, 2))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          count(%s return $a)                                     ~ true
+          %s group by $k := $b/c return [$k, count($b), sum($a/n)] ~ true
+          count(%s and $a/n < $b/n return $a)                     ~ false
+          %s group by $k := $b/c return sum($b/number(n))         ~ false
+          %s let $n := $b/n group by $k := $b/c return sum($n)    ~ false
+          """)
+  void whereBothSidesKeysRepeatPairsAreOnlyCounted(String form, boolean isServed) {
+    String query = form.formatted("for $a in //p, $b in //q where $a/ref = $b/@id");
+    Projection unique = imagined(wanted(query).getFirst(), query);
+    assertThat(plan(query, repeating(unique, 2)).isPresent()).isEqualTo(isServed);
   }
 
   @Test

@@ -113,6 +113,7 @@ class ProjectionsTest {
   @ValueSource(
       strings = {
         "join",
+        "many-to-many",
         "semi-join",
         "lookup",
         "scalars",
