@@ -26,8 +26,8 @@ Stored size as a share of the source's, on 40 MB. It was not measured at a large
 | `certificates/join-former-issuers` | no room | 32% |
 | `ethereum/contracts-by-gas` | about 30% | 36%, as it tests a long `input` |
 
-Of about 80 copies for sets 3 to 7, three in five took under 10%, and the largest 48%. So we **didn't estimate sizes before building:** the census has no lengths, and the budget now seldom binds. A full budget admits only what would save more than a copy that is there.
-The dearest query's copy is built first, rather than the best by saving per cost, since the p99 goes by the dearest form.
+Of 77 copies for sets 3 to 7, three in five took under 10%, and the largest 48%. So we **didn't estimate sizes before building:** the census has no lengths, and the budget now seldom binds. A full budget admits only what would save more than a copy that is there.
+The dearest query's copy is built first, rather than the best by saving per cost, since the p99 goes by the dearest form. Forms arrive in any order, so one that is twice as dear as all that are being built for begins at once.
 
 ## What else is served
 

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.projections;
 
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,7 +34,7 @@ final class BuildQueue {
     }
   }
 
-  private record Running(boolean isAutomatic, long since) {}
+  private record Running(boolean isAutomatic, long queryNanos, long since) {}
 
   /**
    * The wait after a build.
@@ -60,9 +61,10 @@ final class BuildQueue {
     return all.stream()
         .filter(it -> ProjectionState.of(it) == ProjectionState.PENDING)
         .filter(it -> !running.containsKey(new Key(it)) && isRested(it, now))
-        .filter(it -> hasRoom(it.getAutomatic(), now))
+        .filter(it -> hasRoom(it, now))
         .min(
             Comparator.comparing(ProjectionEntry::getAutomatic)
+                .thenComparing(ProjectionChooser::isGuess)
                 .thenComparingLong(ProjectionEntry::getBegunAt)
                 .thenComparingLong(it -> -it.getQueryNanos()));
   }
@@ -79,16 +81,20 @@ final class BuildQueue {
     return false;
   }
 
-  private boolean hasRoom(boolean isAutomatic, long now) {
+  /** One for a far dearer query than any that is being built for doesn't wait for those. */
+  private boolean hasRoom(ProjectionEntry entry, long now) {
+    boolean isAutomatic = entry.getAutomatic();
     List<Running> alike =
         running.values().stream().filter(it -> it.isAutomatic == isAutomatic).toList();
     int atOnce = isAutomatic ? AUTOMATIC_AT_ONCE : 1;
     boolean anyIsOverdue = alike.stream().anyMatch(it -> now - it.since >= OVERDUE.toNanos());
-    return alike.size() < atOnce + (anyIsOverdue ? 1 : 0);
+    boolean isUrgent =
+        isAutomatic && alike.stream().allMatch(it -> entry.getQueryNanos() > 2 * it.queryNanos);
+    return alike.size() < atOnce + (anyIsOverdue || isUrgent ? 1 : 0);
   }
 
   synchronized void begin(ProjectionEntry entry, long now) {
-    running.put(new Key(entry), new Running(entry.getAutomatic(), now));
+    running.put(new Key(entry), new Running(entry.getAutomatic(), entry.getQueryNanos(), now));
   }
 
   /**

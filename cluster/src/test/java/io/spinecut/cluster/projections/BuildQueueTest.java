@@ -22,6 +22,21 @@ class BuildQueueTest {
         .build();
   }
 
+  private static ProjectionEntry forQueryOf(long nanos) {
+    return entry("q" + nanos, true, 1).toBuilder().setQueryNanos(nanos).build();
+  }
+
+  @Test
+  void aFarDearerQueryIsNotKeptWaitingAndAGuessComesLast() {
+    ProjectionEntry again = forQueryOf(1).toBuilder().setBegunAt(1).build();
+    assertThat(queue.next(List.of(first, again), 0)).contains(again);
+    List.of(8L, 9L, 10L).forEach(it -> queue.begin(forQueryOf(it), 0));
+    assertThat(queue.next(List.of(forQueryOf(20)), 0)).isEmpty();
+    assertThat(queue.next(List.of(forQueryOf(21)), 0)).isPresent();
+    queue.begin(forQueryOf(21), 0);
+    assertThat(queue.next(List.of(forQueryOf(99)), 0)).isEmpty();
+  }
+
   @Test
   void oneThatAUserAsksForWaitsForNoAutomaticOne() {
     ProjectionEntry asked = entry("asked", false, 1);

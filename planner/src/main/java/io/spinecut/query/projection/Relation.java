@@ -39,7 +39,7 @@ sealed interface Relation {
    */
   record Join(Loop left, Loop right, List<Clause> rest) implements Relation {
     Join turned() {
-      return new Join(right, left, rest);
+      return new Join(/* left= */ right, /* right= */ left, rest);
     }
   }
 

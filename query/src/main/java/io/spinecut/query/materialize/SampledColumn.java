@@ -54,7 +54,7 @@ record SampledColumn(String path, List<String> values) {
     return values.size() >= FEWEST_VALUES
         && 3 * distinct() >= values.size()
         && values.stream().allMatch(it -> it.length() < LONGEST)
-        && 2 * probes().size() >= Math.min(distinct(), MOST_PROBES)
+        && 2L * probes().size() >= Math.min(distinct(), MOST_PROBES)
         && !allMatch(TIME)
         && (hasIntegers() || !allMatch(NUMBER));
   }
