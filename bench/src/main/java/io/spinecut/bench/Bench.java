@@ -7,6 +7,7 @@ import io.spinecut.bench.disk.ScarceCommand;
 import io.spinecut.bench.engine.HuntCommand;
 import io.spinecut.bench.engine.MatrixCommand;
 import io.spinecut.bench.engine.NumbersCommand;
+import io.spinecut.bench.engine.TextCommand;
 import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.AnalystsCommand;
 import io.spinecut.bench.load.AppendStreamCommand;
@@ -54,6 +55,7 @@ public final class Bench {
             .addSubcommand("matrix", new MatrixCommand(terminal))
             .addSubcommand("hunt", new HuntCommand(terminal))
             .addSubcommand("numbers", new NumbersCommand(terminal))
+            .addSubcommand("text", new TextCommand(terminal))
             .addSubcommand("full-size", new FullSizeCommand(terminal))
             .addSubcommand("healer", new HealerCommand(terminal))
             .addSubcommand("calls", new CallsCommand(terminal))

@@ -20,8 +20,8 @@ public record Affixes(
   }
 
   /**
-   * Values that may hold the middle byte of one of some short words, together with its first or last
-   * byte, if the rest of the word lies in the values beside them.
+   * Values that may hold the middle byte of one of some short words, together with its first or
+   * last byte, if the rest of the word lies in the values beside them.
    */
   public static Affixes overlapping(List<Needle> words) {
     List<Needle> prefixes = new ArrayList<>();

@@ -17,11 +17,12 @@ public final class Terms {
   /** After the longest run of a word, so many more are looked up. */
   private static final int FURTHER_RUNS = 2;
 
-  /** The dotted capital I, the dotless i, the long s and the Kelvin sign. */
-  private static final List<Needle> ODD_CASES =
-      Stream.of("\u0130", "\u0131", "\u017F", "\u212A")
-          .map(it -> new Needle(Slice.of(it)))
-          .toList();
+  /** The test for the dotted capital I, the dotless i, the long s or the Kelvin sign. */
+  public static final WordTest ODD_CASES =
+      WordTest.anyOf(
+          Stream.of("\u0130", "\u0131", "\u017F", "\u212A")
+              .map(it -> new Needle(Slice.of(it)))
+              .toList());
 
   private static final byte[] LETTER_BITS = new byte[256];
 
@@ -50,7 +51,7 @@ public final class Terms {
    * one of ASCII's.
    */
   public static boolean isPlain(Slice text) {
-    return ODD_CASES.stream().noneMatch(letter -> letter.test(text));
+    return !ODD_CASES.test(text);
   }
 
   /** Whether each occurrence of some bytes lies within one term. */

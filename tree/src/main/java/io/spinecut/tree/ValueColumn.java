@@ -68,6 +68,11 @@ public interface ValueColumn {
     return true;
   }
 
+  /** Whether it has a word index, and its values' lengths stored apart. It reads no section. */
+  default boolean isIndexed() {
+    return false;
+  }
+
   /** Copies the value of each given row that has one, so that it ends where the next row starts. */
   void copy(long[] rows, int[] starts, byte[] into);
 

@@ -3,6 +3,7 @@ package io.spinecut.query.kernel;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorMask;
@@ -15,6 +16,8 @@ enum CaseChange implements TextChange {
   UPPER;
 
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+  private static final int TELLING_BYTES = 4;
+  private static final int MOST_SPELLINGS = 8;
   private static final int LETTERS = 26;
   private static final byte CASE_BIT = 0x20;
 
@@ -56,14 +59,39 @@ enum CaseChange implements TextChange {
 
   @Override
   public List<Needle> plainWordsBefore(List<Needle> words) {
-    return this == LOWER
-        ? Needle.stretches(words, true, (word, at) -> word[at] >= 0)
-        : wordsBefore(words);
+    return this == LOWER ? before(words, (word, at) -> word[at] >= 0) : wordsBefore(words);
   }
 
   @Override
   public List<Needle> wordsBefore(List<Needle> words) {
-    return Needle.stretches(words, true, this::comesOnlyFromAscii);
+    return before(words, this::comesOnlyFromAscii);
+  }
+
+  /**
+   * Of each word, a stretch of ASCII in any case, or the spellings of a longer one beyond ASCII.
+   */
+  private List<Needle> before(List<Needle> words, Needle.ByteTest isFromAscii) {
+    List<Needle> all = new ArrayList<>();
+    for (Needle word : words) {
+      List<Needle> found = Needle.stretches(List.of(word), true, isFromAscii);
+      int bytes = found.isEmpty() ? 0 : found.getFirst().bytes().length;
+      if (this == LOWER && bytes < Math.min(TELLING_BYTES, word.bytes().length)) {
+        List<Needle> others = spellingsOf(word, Math.max(2, MOST_SPELLINGS / words.size()));
+        found = !others.isEmpty() && others.getFirst().bytes().length > bytes ? others : found;
+      }
+      if (found.isEmpty()) {
+        return List.of();
+      }
+      all.addAll(found);
+    }
+    return all;
+  }
+
+  private static List<Needle> spellingsOf(Needle word, int most) {
+    String text = new String(word.bytes(), StandardCharsets.UTF_8);
+    List<List<Integer>> cases =
+        text.codePoints().limit(Long.SIZE).mapToObj(LetterCase::lowering).toList();
+    return LetterCase.spellings(cases, most).stream().map(it -> new Needle(Slice.of(it))).toList();
   }
 
   /**

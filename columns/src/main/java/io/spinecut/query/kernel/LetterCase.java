@@ -1,6 +1,10 @@
 package io.spinecut.query.kernel;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /**
  * Unicode's default changes of case, in linear time. On a whole text the JDK copies all of it for
@@ -15,12 +19,74 @@ public final class LetterCase {
   private static final String WITHIN_WORDS =
       "'.:\u00B7\u0387\u055F\u05F4\u2018\u2019\u2024\u2027\uFE13\uFE52\uFE55\uFF07\uFF0E\uFF1A";
 
+  private static final int COMBINING_DOT = 0x307;
+
+  /** Stands for the bytes of a character that a word has only part of. */
+  private static final int UNDECODED = 0xFFFD;
+
+  private static final int LONGEST_SPELLING = 16;
+
   private LetterCase() {}
 
   public static boolean isCased(int character) {
     return Character.isLowerCase(character)
         || Character.isUpperCase(character)
         || Character.isTitleCase(character);
+  }
+
+  /**
+   * Each spelling of the longest stretch of a word that has at most so many. Empty if there is
+   * none.
+   *
+   * @param cases for each of the word's characters, those that may stand for it, or none if unknown
+   */
+  public static List<String> spellings(List<List<Integer>> cases, int most) {
+    List<List<Integer>> longest = List.of();
+    for (int from = 0; from < cases.size(); from++) {
+      int to = from;
+      for (int count = 1; to < Math.min(cases.size(), from + LONGEST_SPELLING); to++) {
+        count *= cases.get(to).size();
+        if (count == 0 || count > most) {
+          break;
+        }
+      }
+      longest = to - from > longest.size() ? cases.subList(from, to) : longest;
+    }
+    List<String> all = longest.isEmpty() ? List.of() : List.of("");
+    for (List<Integer> next : longest) {
+      all =
+          all.stream()
+              .flatMap(it -> next.stream().map(one -> it + Character.toString(one)))
+              .toList();
+    }
+    return all;
+  }
+
+  /**
+   * The characters whose lower case is one beyond ASCII, or none if it may be part of another's.
+   */
+  static List<Integer> lowering(int character) {
+    return character < 0x80 || character == COMBINING_DOT || character == UNDECODED
+        ? List.of()
+        : Lowerings.ALL.getOrDefault(character, List.of(character));
+  }
+
+  /** Made on first use. */
+  private static final class Lowerings {
+    static final Map<Integer, List<Integer>> ALL = new HashMap<>();
+
+    static {
+      add('ς', 'Σ');
+      for (int character = 0x80; character <= Character.MAX_CODE_POINT; character++) {
+        if (Character.toLowerCase(character) != character) {
+          add(Character.toLowerCase(character), character);
+        }
+      }
+    }
+
+    private static void add(int lower, int other) {
+      ALL.computeIfAbsent(lower, _ -> new ArrayList<>(List.of(lower))).add(other);
+    }
   }
 
   static String upper(String text) {

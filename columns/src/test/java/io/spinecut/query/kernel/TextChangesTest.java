@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.Terms;
+import io.spinecut.tree.WordTest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -48,15 +49,11 @@ class TextChangesTest {
         for (int from = 0; from < around.length && !changed.equals(own); from++) {
           for (int to = from + 1; to <= around.length; to++) {
             var sought = List.of(new Needle(Slice.of(new String(around, from, to - from))));
-            assertThat(change.wordsBefore(sought))
+            Slice before = Slice.of("-" + own + "-");
+            assertThat(hasAny(before, change.wordsBefore(sought))).as(own).isTrue();
+            assertThat(!Terms.isPlain(before) || hasAny(before, change.plainWordsBefore(sought)))
                 .as(own)
-                .allMatch(word -> word.test(Slice.of("-" + own + "-")));
-            assertThat(
-                    Terms.isPlain(Slice.of(own))
-                        ? change.plainWordsBefore(sought)
-                        : sought.subList(0, 0))
-                .as(own)
-                .allMatch(word -> word.test(Slice.of("-" + own + "-")));
+                .isTrue();
           }
         }
         assertThat(changed.codePoints()).as(own).allMatch(Terms::isLetter);
@@ -65,6 +62,10 @@ class TextChangesTest {
             .isTrue();
       }
     }
+  }
+
+  private static boolean hasAny(Slice text, List<Needle> words) {
+    return words.isEmpty() || WordTest.anyOf(words).test(text);
   }
 
   @Test

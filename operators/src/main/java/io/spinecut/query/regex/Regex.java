@@ -143,6 +143,11 @@ public final class Regex implements WordTest {
     return mayMatch(text) && searcher().hasMatch(text);
   }
 
+  /** Whether a match depends on the characters beside it. */
+  public boolean looksAround() {
+    return term.looksAround();
+  }
+
   /** Whether it can match, somewhere, without taking a character. */
   public boolean mayBeEmpty() {
     return term.mayBeEmpty();

@@ -1,5 +1,6 @@
 package io.spinecut.query.regex;
 
+import io.spinecut.query.kernel.LetterCase;
 import io.spinecut.tree.Terms;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -65,7 +66,20 @@ final class RequiredWords {
         candidates.add(List.of(word.appendCodePoint(one.literal()).toString()));
       }
     }
+    if (anyCase) {
+      candidates.add(
+          LetterCase.spellings(terms.stream().map(RequiredWords::casesOf).toList(), MOST));
+    }
     return candidates.stream().max(BY_RARITY).orElse(List.of());
+  }
+
+  /** None unless it is one character beyond ASCII. */
+  private static List<Integer> casesOf(Term term) {
+    return term instanceof Term.One(_, int literal)
+            && literal >= Automaton.ASCII
+            && Character.getType(literal) != Character.SURROGATE
+        ? CaseVariants.of(literal).distinct().boxed().toList()
+        : List.of();
   }
 
   /** The Kelvin sign, the long s and the dotless i are cases of k, s and i. */

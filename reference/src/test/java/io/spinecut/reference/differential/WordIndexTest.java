@@ -93,6 +93,9 @@ class WordIndexTest {
 
   /** Paragraphs with nothing between them, whose last word may go on in the next. */
   private static String marked(int record) {
+    if (record % 50 == 0) {
+      return "<q>ker</q><q>" + (record % 100 == 0 ? "nel" : "") + "</q>";
+    }
     StringBuilder text = new StringBuilder("<q>");
     for (int left = RANDOM.nextInt(3); left >= 0; left--) {
       int[] word = WORDS.get(RANDOM.nextInt(WORDS.size())).codePoints().toArray();
@@ -145,6 +148,7 @@ class WordIndexTest {
         "tokenize(V, '[ ,]+') = 'W'",
         "starts-with(V, 'W')",
         "ends-with(V, 'W')",
+        "V = 'W'",
         "@id mod 9 = 0 and contains(V, 'W')"
       })
   void everySearchFindsWhatTheEvaluatorDoes(String test) {

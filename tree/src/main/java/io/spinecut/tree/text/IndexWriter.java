@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes a {@link WordIndex}: it counts the terms, is told which to list, and then writes. */
 final class IndexWriter {
   /** A term takes about this share of its bytes in the vocabulary, and a byte for its length. */
-  private static final double SPELLING_SHARE = 0.85;
+  private static final double SPELLING_SHARE = 0.9;
 
   /** Edges would take over 3% of strings that are shorter on average. */
   private static final int EDGES_FROM_BYTES = 160;
@@ -111,7 +111,7 @@ final class IndexWriter {
    * Takes some strings, each once and in order. Returns their unlisted terms, with spaces between
    * them, until the next call.
    */
-  ByteWriter add(int first, int end) {
+  Slice add(int first, int end) {
     ByteTable terms = cutter.vocabulary;
     rare.clear();
     for (int index = first; index < end; index++) {
@@ -125,7 +125,7 @@ final class IndexWriter {
         rare.resize(rare.size() + 1);
       }
     }
-    return rare;
+    return new Slice().set(rare.array(), 0, rare.size());
   }
 
   /** Notes the ranks of the listed terms, and the numbers of the others. Returns how many are. */

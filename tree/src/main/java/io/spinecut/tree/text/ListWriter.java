@@ -10,6 +10,7 @@ import io.spinecut.tree.bits.SymbolKernels;
 import io.spinecut.tree.file.Packing;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the form of a {@link StringList}, and writes it. */
@@ -18,6 +19,9 @@ public final class ListWriter {
    * The filter's 256 bytes are a tenth of such a block, and about a third of their bits are set.
    */
   private static final int SLICED_BLOCK_BYTES = 2_400;
+
+  /** A vocabulary has no repeats, so a shorter block has as many grams. */
+  private static final int TERM_BLOCK_BYTES = 1_500;
 
   /** As far as LZ4 looks back. */
   private static final int LZ4_BLOCK_BYTES = 64 << 10;
@@ -88,10 +92,26 @@ public final class ListWriter {
     return finish(form, out);
   }
 
-  /** Writes a vocabulary, which is never measured. */
+  /** Writes a vocabulary, which is never measured. Its filter has no gram that spans two terms. */
   Written writeTerms(StringPile terms, PartWriter out) {
     directory.clear();
-    return finish(writeText(terms, alphabetFor(terms), /* isMeasured= */ false, out), out);
+    if (terms.totalBytes() < 2 * TERM_BLOCK_BYTES) {
+      return finish(writePacked(terms, /* isMeasured= */ false, out), out);
+    }
+    Alphabet alphabet = Alphabet.of(terms.bytes(), terms.totalBytes()).alphabet();
+    cut(terms, TERM_BLOCK_BYTES);
+    writeSliced(terms, alphabet, /* isMeasured= */ false, out, block -> spaced(terms, block));
+    grams.write(out);
+    return finish(StringList.Form.SLICED, out);
+  }
+
+  private Slice spaced(StringPile terms, int block) {
+    unpacked.clear();
+    for (int term = firsts[block]; term < firsts[block + 1]; term++) {
+      unpacked.write(terms.bytes(), terms.starts()[term], terms.starts()[term + 1]);
+      unpacked.writeVarint(' ');
+    }
+    return new Slice().set(unpacked.array(), 0, unpacked.size());
   }
 
   private Written finish(StringList.Form form, PartWriter out) {
@@ -117,7 +137,20 @@ public final class ListWriter {
     if (sliced && isProse && choice == null && writeCoded(strings, out)) {
       return StringList.Form.CODED;
     }
-    return writeText(strings, choice, /* isMeasured= */ true, out);
+    if (choice == null) {
+      return writePacked(strings, /* isMeasured= */ true, out);
+    }
+    cut(strings, SLICED_BLOCK_BYTES);
+    int[] starts = strings.starts();
+    writeSliced(
+        strings,
+        choice.alphabet(),
+        /* isMeasured= */ true,
+        out,
+        block ->
+            new Slice().set(strings.bytes(), starts[firsts[block]], starts[firsts[block + 1]]));
+    grams.write(out);
+    return StringList.Form.SLICED;
   }
 
   /** Lists as many terms as there is room for, the commonest first. False if that is none. */
@@ -137,17 +170,12 @@ public final class ListWriter {
     }
     int base = out.body().size();
     cut(strings, SLICED_BLOCK_BYTES);
-    grams.begin(blocks);
-    writeEachBlock(
+    writeSliced(
         strings,
+        choice.alphabet(),
         /* isMeasured= */ true,
         out,
-        block -> {
-          writeSliced(strings, block, choice.alphabet(), out.body());
-          ByteWriter rare = indexer.add(firsts[block], firsts[block + 1]);
-          grams.add(rare.array(), 0, rare.size());
-        });
-    choice.alphabet().write(directory);
+        block -> indexer.add(firsts[block], firsts[block + 1]));
     if (!indexer.isComplete()) {
       grams.write(out);
     }
@@ -208,28 +236,30 @@ public final class ListWriter {
     }
   }
 
-  private StringList.Form writeText(
-      StringPile strings, Alphabet.@Nullable Choice choice, boolean isMeasured, PartWriter out) {
-    if (choice == null) {
-      cut(strings, packedBlockBytes(strings));
-      writeEachBlock(strings, isMeasured, out, block -> writePacked(strings, block, out.body()));
-      return StringList.Form.PACKED;
-    }
-    Alphabet alphabet = choice.alphabet();
-    cut(strings, SLICED_BLOCK_BYTES);
+  private StringList.Form writePacked(StringPile strings, boolean isMeasured, PartWriter out) {
+    cut(strings, packedBlockBytes(strings));
+    writeEachBlock(strings, isMeasured, out, block -> packBlock(strings, block, out.body()));
+    return StringList.Form.PACKED;
+  }
+
+  /** Writes the blocks that have been cut, and gives the filter some text for each. */
+  private void writeSliced(
+      StringPile strings,
+      Alphabet alphabet,
+      boolean isMeasured,
+      PartWriter out,
+      IntFunction<Slice> filtered) {
     grams.begin(blocks);
     writeEachBlock(
         strings,
         isMeasured,
         out,
         block -> {
-          writeSliced(strings, block, alphabet, out.body());
-          int[] starts = strings.starts();
-          grams.add(strings.bytes(), starts[firsts[block]], starts[firsts[block + 1]]);
+          sliceBlock(strings, block, alphabet, out.body());
+          Slice text = filtered.apply(block);
+          grams.add(text.bytes(), text.start(), text.end());
         });
     alphabet.write(directory);
-    grams.write(out);
-    return StringList.Form.SLICED;
   }
 
   /** Writes what all {@link BlockedStrings} have. */
@@ -255,7 +285,7 @@ public final class ListWriter {
     }
   }
 
-  private void writePacked(StringPile strings, int block, ByteWriter body) {
+  private void packBlock(StringPile strings, int block, ByteWriter body) {
     int from = strings.starts()[firsts[block]];
     int length = strings.starts()[firsts[block + 1]] - from;
     unpacked.clear();
@@ -264,7 +294,7 @@ public final class ListWriter {
     Packing.pack(strings.bytes(), from, length, /* quickly= */ areShort(strings), body);
   }
 
-  private void writeSliced(StringPile strings, int block, Alphabet alphabet, ByteWriter body) {
+  private void sliceBlock(StringPile strings, int block, Alphabet alphabet, ByteWriter body) {
     byte[] text = strings.bytes();
     int from = strings.starts()[firsts[block]];
     int length = strings.starts()[firsts[block + 1]] - from;

@@ -23,7 +23,11 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
     SLICED,
     GRID,
     INDEXED,
-    CODED
+    CODED;
+
+    public boolean isIndexed() {
+      return this == INDEXED || this == CODED;
+    }
   }
 
   /** With one string in this many wanted, one search of a block is quicker than one of each. */

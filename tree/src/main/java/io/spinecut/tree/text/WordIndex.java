@@ -80,6 +80,10 @@ final class WordIndex {
       text.select(test, chosen, into);
       return;
     }
+    if (isPlain && given.equals(Terms.ODD_CASES)) {
+      Bits.clearAll(into, size);
+      return;
+    }
     WordTest sought = isPlain ? given.onPlainText() : given;
     int mark = pool.mark();
     long[] sure = emptyMask();

@@ -61,7 +61,7 @@ final class PatternScan extends TextScan<Effect, long[]> {
     if (isFolded(frame) && readsFoldedText(frame)) {
       source
           .change()
-          .apply(new SubtreeValues(frame, scratch.copy(wanted), new byte[0], false))
+          .apply(new SubtreeValues(frame, scratch.copy(wanted), new byte[0], !regex.looksAround()))
           .retain(regex, wanted);
       return wanted;
     }

@@ -2,13 +2,15 @@ package io.spinecut.query.operator.text;
 
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.TextRange;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,7 @@ final class SubtreeValues extends Texts {
   /** A column that most rows lack costs more to search than its values do to join. */
   private static final int MOST_FIELDS = 256;
 
-  /** The fragments of huge values have no filter. Each search would unpack them, as a join does. */
+  /** Huge values without an index have no filter. Each search would unpack them, as a join does. */
   private static final int HUGE_BYTES = 16 << 10;
 
   private final Frame frame;
@@ -52,7 +54,8 @@ final class SubtreeValues extends Texts {
   public void retain(Predicate<Slice> test, long[] rows) {
     if (all == null
         && frame.tile().fields() <= MOST_FIELDS
-        && WordTraces.of(WordTest.wordsOf(test)) instanceof WordTraces traces) {
+        && test instanceof WordTest sought
+        && WordTraces.of(sought) instanceof WordTraces traces) {
       Bits.and(wanted, rows, scratch.rows());
       if (!scratch.isEmpty(rows)) {
         retainAbove(traces, test, rows);
@@ -62,35 +65,80 @@ final class SubtreeValues extends Texts {
     }
   }
 
-  private void retainAbove(WordTraces traces, Predicate<Slice> test, long[] tops) {
+  /** A stored column, and those of its rows that lie at or below the rows in question. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Below(ValueColumn column, long[] rows) {}
+
+  private List<Below> valuesBelow(long[] tops) {
     Tile tile = frame.tile();
-    Shape shape = frame.shape();
-    long[] covered = scratch.and(scratch.or(tops, shape.seeing(Axis.ANCESTOR, tops)), frame.real());
-    long[] found = scratch.emptyMask();
-    long[] passed = scratch.emptyMask();
+    long[] covered =
+        scratch.and(scratch.or(tops, frame.shape().seeing(Axis.ANCESTOR, tops)), frame.real());
+    List<Below> below = new ArrayList<>();
+    long[] rows = scratch.mask();
     for (int field = -1; field < tile.fields(); field++) {
       if ((field < 0 ? tile : tile.field(field)).value(StringValues.TEXT_HOLDERS)
-          instanceof ValueColumn column) {
-        if (field < 0 && column.mayBeLongerThan(HUGE_BYTES)) {
-          long[] present = scratch.mask();
-          column.present(present);
-          Bits.or(scratch.and(present, covered), found, scratch.rows());
-          continue;
+          instanceof ValueColumn whole) {
+        List<ValueColumn> parts = whole.storedParts();
+        for (ValueColumn column : parts.isEmpty() ? List.of(whole) : parts) {
+          column.present(rows);
+          Bits.and(covered, rows, scratch.rows());
+          if (!scratch.isEmpty(rows)) {
+            below.add(new Below(column, rows));
+            rows = scratch.mask();
+          }
         }
-        long[] own = traces.find(scratch, column, covered);
-        Bits.or(own, found, scratch.rows());
-        if (isForSearch && !scratch.isEmpty(own)) {
-          column.retain(test, own);
-          Bits.or(own, passed, scratch.rows());
-        }
+      }
+    }
+    return below;
+  }
+
+  private void retainAbove(WordTraces traces, Predicate<Slice> test, long[] tops) {
+    List<Below> below = valuesBelow(tops);
+    if (test instanceof TextRange range
+        && range.isOneString()
+        && dropLongerThan(range.low().length, below, tops)) {
+      below = valuesBelow(tops);
+    }
+    long[] found = scratch.emptyMask();
+    long[] passed = scratch.emptyMask();
+    for (Below values : below) {
+      ValueColumn column = values.column;
+      long[] rows = values.rows;
+      if (!column.isIndexed() && column.mayBeLongerThan(HUGE_BYTES)) {
+        Bits.or(rows, found, scratch.rows());
+        continue;
+      }
+      long[] own = traces.find(scratch, column, rows);
+      Bits.or(own, found, scratch.rows());
+      if (isForSearch && !scratch.isEmpty(own)) {
+        column.retain(test, own);
+        Bits.or(own, passed, scratch.rows());
       }
     }
     long[] sure = scratch.and(tops, atOrAbove(passed));
     long[] suspects =
-        scratch.or(atOrAbove(found), shape.seeingBeyond(Axis.DESCENDANT, false, inHole.length > 0));
+        scratch.or(
+            atOrAbove(found),
+            frame.shape().seeingBeyond(Axis.DESCENDANT, false, inHole.length > 0));
     Bits.and(scratch.andNot(suspects, sure), tops, scratch.rows());
     join(scratch.copy(tops)).retain(test, tops);
     Bits.or(sure, tops, scratch.rows());
+  }
+
+  /** Clears the rows above prose of more characters than so many, and says whether any were. */
+  private boolean dropLongerThan(int bytes, List<Below> below, long[] tops) {
+    long[] longer = scratch.emptyMask();
+    int[] characters = scratch.ints();
+    for (Below values : below) {
+      if (values.column.isIndexed()) {
+        long[] rows = scratch.copy(values.rows);
+        values.column.characters(rows, characters);
+        scratch.retain(rows, row -> characters[row] > bytes);
+        Bits.or(rows, longer, scratch.rows());
+      }
+    }
+    Bits.andNot(tops, atOrAbove(longer), tops, scratch.rows());
+    return !scratch.isEmpty(longer);
   }
 
   private long[] atOrAbove(long[] rows) {

@@ -4,6 +4,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Affixes;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.Terms;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
@@ -21,13 +22,23 @@ final class WordTraces {
   private static final int LONGEST_WORD = 64;
   private static final int CASE_BIT = 0x20;
 
+  /** The halves of a shorter word are in too many values. */
+  private static final int TELLING_BYTES = 6;
+
   private final List<Needle> words;
+
+  /**
+   * Whether the words hold only for {@linkplain Terms#isPlain plain} text. Other text is a trace.
+   */
+  private final boolean arePlain;
+
   private final WordTest byHalves;
   private final WordTest byMiddles;
   private int longest;
   private int @Nullable [] lengths;
 
-  private WordTraces(List<Needle> words) {
+  private WordTraces(List<Needle> words, boolean arePlain) {
+    this.arePlain = arePlain;
     this.words = words;
     List<Needle> middles = new ArrayList<>();
     for (Needle word : words) {
@@ -40,21 +51,36 @@ final class WordTraces {
   }
 
   /** Null if nothing is left to look for. White space may be in no column, so it is left out. */
-  static @Nullable WordTraces of(List<Needle> words) {
-    List<Needle> solid =
-        Needle.stretches(
-            words, false, (word, at) -> at < LONGEST_WORD && !Characters.isSpace(word[at]));
-    return solid.isEmpty() ? null : new WordTraces(solid);
+  static @Nullable WordTraces of(WordTest test) {
+    List<Needle> words = solid(test);
+    List<Needle> plain = solid(test.onPlainText());
+    if (shortest(words) < Math.min(TELLING_BYTES, shortest(plain))) {
+      return new WordTraces(plain, /* arePlain= */ true);
+    }
+    return words.isEmpty() ? null : new WordTraces(words, /* arePlain= */ false);
   }
 
-  /** Those of some rows whose value is a trace, as a new mask. */
+  private static List<Needle> solid(WordTest test) {
+    return Needle.stretches(
+        test.words(), false, (word, at) -> at < LONGEST_WORD && !Characters.isSpace(word[at]));
+  }
+
+  private static int shortest(List<Needle> words) {
+    return words.stream().mapToInt(word -> word.bytes().length).min().orElse(0);
+  }
+
+  /** Of some rows that have a value, those whose value is a trace, as a new mask. */
   long[] find(Scratch scratch, ValueColumn column, long[] among) {
-    long[] rows = scratch.mask();
-    column.present(rows);
-    Bits.and(among, rows, scratch.rows());
-    if (scratch.isEmpty(rows)) {
-      return rows;
+    long[] found = findOverlaps(scratch, column, scratch.copy(among));
+    if (arePlain && column.mayHaveOtherText()) {
+      long[] odd = scratch.copy(among);
+      column.retain(Terms.ODD_CASES, odd);
+      Bits.or(odd, found, scratch.rows());
     }
+    return found;
+  }
+
+  private long[] findOverlaps(Scratch scratch, ValueColumn column, long[] rows) {
     long[] having = scratch.none();
     // Numbers, times, short strings and a dictionary's entries cost less to test than to measure.
     if (column.dictionary() == null

@@ -179,6 +179,11 @@ final class StoredColumn implements ValueColumn {
 
   /** Numbers and the entries of a dictionary are within a number's limit. */
   @Override
+  public boolean isIndexed() {
+    return header.texts() > 0 && TextHeader.read(sections.header()).form().isIndexed();
+  }
+
+  @Override
   public boolean mayBeLongerThan(int bytes) {
     return bytes < Numeral.MAX_BYTES
         || (header.texts() > 0 && !header.dictionary() && strings().longest() > bytes);
