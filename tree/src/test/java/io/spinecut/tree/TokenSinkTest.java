@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.file.PausingOutput;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.write.TokenSink;
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,24 @@ class TokenSinkTest {
               () -> sink.openElement(bytes, 0, TokenSink.MAX_NAME_BYTES + 1, JsonType.NONE))
           .hasMessageContaining("name");
     }
+  }
+
+  @Test
+  void givesWayLongBeforeItHasATileToWrite() {
+    byte[] name = {'a'};
+    var written = new ByteArrayOutputStream();
+    List<Integer> sizes = new ArrayList<>();
+    var out = new PausingOutput(written, () -> sizes.add(written.size()));
+    try (TokenSink sink = new TokenSink(out, TileLimits.DEFAULT)) {
+      sink.openElement(name, 0, 1, JsonType.NONE);
+      for (int child = 0; child < 200_000; child++) {
+        sink.openElement(name, 0, 1, JsonType.NONE);
+        sink.attribute(name, 0, 1, name, 0, 1);
+        sink.closeNode();
+      }
+    }
+
+    assertThat(sizes).filteredOn(size -> size == Long.BYTES).hasSizeGreaterThan(4);
   }
 
   @Test

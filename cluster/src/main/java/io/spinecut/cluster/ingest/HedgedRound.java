@@ -1,15 +1,21 @@
 package io.spinecut.cluster.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.storage.Concurrency;
-import io.spinecut.cluster.storage.Concurrency.Pending;
+import io.spinecut.cluster.storage.Race;
 import io.spinecut.cluster.storage.Suspects;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +44,11 @@ final class HedgedRound {
     this.hedges = new Semaphore(Math.ceilDiv(width, 4));
   }
 
+  private enum Try {
+    FIRST,
+    HEDGE
+  }
+
   /** Hears of each worker before a task goes there, and so ends the retries of a loser. */
   private static final class Whereabouts implements Consumer<Member> {
     volatile @Nullable Member worker;
@@ -57,41 +68,54 @@ final class HedgedRound {
   <T> T run(Function<Consumer<Member>, T> task) {
     long start = threads.nanoTime();
     var where = new Whereabouts();
+    Race<Try, Supplier<T>> race = new Race<>(threads, _ -> {}, _ -> settle(task, where));
+    Queue<Try> untried = new ArrayDeque<>(List.of(Try.values()));
     try {
-      Pending<T> first = threads.fork(() -> task.apply(where));
-      while (!first.isDone()) {
-        if (threads.nanoTime() - start > patienceNanos()
-            && where.worker instanceof Member slow
-            && hedges.tryAcquire()) {
-          try {
-            suspects.add(slow);
-            return either(first, threads.fork(() -> task.apply(where)));
-          } finally {
-            hedges.release();
-          }
-        }
-        threads.awaitAny(List.of(first), LOOK);
-      }
-      noteEnd(threads.nanoTime() - start);
-      return first.join();
+      race.run(
+          1,
+          LOOK,
+          () ->
+              untried.peek() == Try.FIRST
+                      || (!untried.isEmpty() && race.failures().isEmpty() && hedges(where, start))
+                  ? Optional.of(untried.remove())
+                  : Optional.empty());
     } finally {
       where.isOver = true;
+      hedges.release(untried.isEmpty() ? 1 : 0);
+    }
+    if (!untried.isEmpty()) {
+      noteEnd(threads.nanoTime() - start);
+    }
+    if (race.successes().isEmpty()) {
+      throw requireNonNull(race.failures().getLast().failure());
+    }
+    return requireNonNull(race.successes().getFirst().value()).get();
+  }
+
+  /** An error that another try would meet too ends the race as a result does. */
+  private static <T> Supplier<T> settle(Function<Consumer<Member>, T> task, Whereabouts where) {
+    try {
+      T result = task.apply(where);
+      return () -> result;
+    } catch (SpinecutException e) {
+      if (e.retryable()) {
+        throw e;
+      }
+      return () -> {
+        throw e;
+      };
     }
   }
 
-  private <T> T either(Pending<T> first, Pending<T> second) {
-    while (!first.isDone() && !second.isDone()) {
-      threads.awaitAny(List.of(first, second), LOOK);
+  /** Takes a permit for a second try, and suspects the first one's worker, if that is late. */
+  private boolean hedges(Whereabouts where, long startNanos) {
+    if (threads.nanoTime() - startNanos > patienceNanos()
+        && where.worker instanceof Member slow
+        && hedges.tryAcquire()) {
+      suspects.add(slow);
+      return true;
     }
-    boolean firstEnded = first.isDone();
-    try {
-      return (firstEnded ? first : second).join();
-    } catch (SpinecutException e) {
-      if (!e.retryable()) {
-        throw e;
-      }
-      return (firstEnded ? second : first).join();
-    }
+    return false;
   }
 
   private synchronized void noteEnd(long nanos) {

@@ -29,6 +29,7 @@ import java.util.function.Supplier;
  *
  * <p>Under {@linkplain Pressure overload} there are fewer places and a shorter line. A quiet user,
  * who is among those who ask for least, then passes the line to places that the others can't have.
+ * He goes first on the workers as soon as a few users' queries are slow.
  */
 final class Admission {
   /** For each ordinary place. Quiet users ask for little, so most of these are free. */
@@ -42,6 +43,12 @@ final class Admission {
 
   /** So many users without a place are no burst of anybody's, but overload. */
   private static final int CROWD = 32;
+
+  /** So many users with a slow query are overload too, whose line is on the workers. */
+  private static final int SLOW_CROWD = CROWD / 2;
+
+  /** So many show that a new query would stand in line there. */
+  private static final int SLOW_FEW = 3;
 
   /** A query with less work than this hardly waits on the workers, or makes others wait. */
   private static final long COSTLY_NANOS = 10_000_000;
@@ -65,6 +72,7 @@ final class Admission {
     private long startedNanos;
     private boolean running;
     private boolean passed;
+    private boolean leads;
     private boolean costly;
 
     private Ticket(
@@ -89,9 +97,9 @@ final class Admission {
       }
     }
 
-    /** Whether it has had its turn as a quiet user's. */
-    boolean hasPassed() {
-      return passed;
+    /** Whether it has had its turn as a quiet user's, and so goes first on the workers. */
+    boolean leads() {
+      return leads;
     }
 
     private boolean holdsCostlyPlace() {
@@ -153,6 +161,10 @@ final class Admission {
   private int comingUsers;
   private final Demand all;
   private double mostAskedByQuiet;
+
+  /** How many users had a slow query running at the last sweep. */
+  private long slowUsers;
+
   private long now;
   private long sweptNanos;
 
@@ -331,14 +343,20 @@ final class Admission {
     List<Integer> limits = limits();
     boolean wasOverloaded = pressure.isOverloaded();
     pressure.advance(now, unplaced > 0);
-    if (unplaced >= CROWD && inLine.size() + comingUsers >= CROWD) {
+    boolean isSweepDue = now - sweptNanos > Pressure.WINDOW_NANOS;
+    boolean isRushed = isSweepDue && pressure.isRushed(now);
+    if (isSweepDue) {
+      slowUsers = started.stream().filter(this::isSlow).map(it -> it.user).distinct().count();
+    }
+    if ((unplaced >= CROWD && inLine.size() + comingUsers >= CROWD)
+        || (isRushed && slowUsers >= SLOW_CROWD)) {
       pressure.overload(now);
     }
     if (!limits().equals(limits)) {
       admit();
       shed();
     }
-    if (now - sweptNanos > Pressure.WINDOW_NANOS || pressure.isOverloaded() != wasOverloaded) {
+    if (isSweepDue || pressure.isOverloaded() != wasOverloaded) {
       sweptNanos = now;
       users
           .values()
@@ -369,7 +387,7 @@ final class Admission {
   private void evict() {
     List<Ticket> backlog = started.stream().filter(Ticket::holdsCostlyPlace).toList();
     int surplus = backlog.size() - pressure.backlog();
-    if (surplus <= 0 || started.stream().map(it -> it.user).distinct().count() < CROWD / 2) {
+    if (surplus <= 0 || started.stream().map(it -> it.user).distinct().count() < SLOW_CROWD) {
       return;
     }
     backlog.reversed().stream()
@@ -537,6 +555,11 @@ final class Admission {
 
   private void start(Ticket ticket) {
     ticket.passed = mayPass(ticket);
+    ticket.leads =
+        ticket.passed
+            || (slowUsers >= SLOW_FEW
+                && ticket.user.running == 0
+                && askedBy(ticket.user, ticket.expectedNanos) <= mostAskedByQuiet);
     passed += ticket.passed ? 1 : 0;
     costly += ticket.holdsCostlyPlace() ? 1 : 0;
     started.add(ticket);

@@ -38,8 +38,8 @@ final class Evaluation {
   /** A search reads all of a document's text, where other queries read a column or two. */
   private static final Duration SEARCH_SETBACK = Duration.ofSeconds(1);
 
-  /** So that a quiet user passes on the workers those whom he has passed in line. */
-  private static final Duration HEAD_START = Duration.ofSeconds(2);
+  /** So that a quiet user passes a crowd's backlog on the workers. */
+  private static final Duration HEAD_START = Duration.ofSeconds(30);
 
   private final Execution.Key key;
   private final Query query;
@@ -112,7 +112,7 @@ final class Evaluation {
     if (started.getAndSet(true) || outcome.isDone()) {
       return;
     }
-    passes = ticket.hasPassed();
+    passes = ticket.leads();
     try {
       threads.execute(() -> run(evaluator));
     } catch (RejectedExecutionException e) {

@@ -32,6 +32,8 @@ final class Pressure {
   private int contraryWindows;
   private long windowNanos;
   private int arrivals;
+  private int recentArrivals;
+  private long askedNanos;
   private int departures;
   private double departuresASecond;
 
@@ -39,12 +41,14 @@ final class Pressure {
     this.mostRunning = mostRunning;
     this.mostWaiting = mostWaiting;
     windowNanos = now;
+    askedNanos = now;
     costly = new CostlyPlaces(FIRST_COSTLY_PLACES, now);
   }
 
   /** A query has come, whether or not it is let in. */
   void arrived() {
     arrivals++;
+    recentArrivals++;
   }
 
   /** A query has given back a place. */
@@ -82,6 +86,14 @@ final class Pressure {
       contraryWindows = 0;
     }
     startWindow(now);
+  }
+
+  /** Whether queries have kept coming since this was last asked. */
+  boolean isRushed(long now) {
+    boolean isRushed = recentArrivals * WINDOW_NANOS >= LEAST_ARRIVALS * (now - askedNanos);
+    recentArrivals = 0;
+    askedNanos = now;
+    return isRushed;
   }
 
   /** Begins overload at once. */

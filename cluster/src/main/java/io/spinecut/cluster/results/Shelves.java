@@ -154,7 +154,7 @@ final class Shelves implements Shelf.Opener {
       List<Member> keepers, BiFunction<Member, Keeping, Boolean> put) {
     List<Member> takers = new ArrayList<>(keepers.stream().filter(Spread::takesCopies).toList());
     Collections.shuffle(takers, ThreadLocalRandom.current());
-    Map<Boolean, List<Race.Reply<Boolean>>> bySuccess =
+    Map<Boolean, List<Race.Reply<Member, Boolean>>> bySuccess =
         race(bestFirst(takers), WRITING.patience(), put).stream()
             .collect(Collectors.partitioningBy(it -> it.failure() == null));
     return new Replicator.Outcome(
@@ -163,10 +163,10 @@ final class Shelves implements Shelf.Opener {
   }
 
   /** Calls workers in turn until one succeeds. Returns the replies so far, failures included. */
-  <T> List<Race.Reply<T>> race(
+  <T> List<Race.Reply<Member, T>> race(
       List<Member> keepers, Duration patience, BiFunction<Member, Keeping, T> call) {
     Iterator<Member> next = keepers.iterator();
-    Race<T> race = new Race<>(THREADS, doubted, keeper -> attempt(keeper, call));
+    Race<Member, T> race = new Race<>(THREADS, doubted::add, keeper -> attempt(keeper, call));
     race.run(1, patience, () -> next.hasNext() ? Optional.of(next.next()) : Optional.empty());
     return Stream.concat(race.failures().stream(), race.successes().stream()).toList();
   }

@@ -109,7 +109,7 @@ final class WorkerShelf implements Shelf {
     int missing =
         (isTemporary ? 1 : Conventions.COPIES - address.getExcusedCopies()) - disks.size();
     if (missing > 0) {
-      List<Reply<Boolean>> replies = outcome.failures();
+      List<Reply<Member, Boolean>> replies = outcome.failures();
       List<Member> hopes =
           replies.stream().filter(this::failedInPassing).map(Reply::worker).toList();
       throw Spread.machines(hopes) < missing
@@ -125,7 +125,7 @@ final class WorkerShelf implements Shelf {
    * late may have a hung disk, which is as good as full. So is one that has long refused this node,
    * and yet answers its coordinator.
    */
-  private boolean failedInPassing(Reply<?> reply) {
+  private boolean failedInPassing(Reply<Member, ?> reply) {
     return reply.failure() instanceof SpinecutException failure
         && (failure.code().equals(WorkerStore.DRAINING)
             || failure.code().equals(RemoteKeeping.SILENT)
@@ -170,7 +170,7 @@ final class WorkerShelf implements Shelf {
     Predicate<Keeper> others =
         it -> it.getThoughtDead() ? isHolder.test(it) : file.lasting() && !isHolder.test(it);
     AtomicReference<byte[]> first = new AtomicReference<>();
-    List<Reply<byte[]>> replies = new ArrayList<>();
+    List<Reply<Member, byte[]>> replies = new ArrayList<>();
     for (Predicate<Keeper> asked : List.of(likely, others)) {
       replies.addAll(
           shelves.race(
@@ -208,7 +208,8 @@ final class WorkerShelf implements Shelf {
     return bytes;
   }
 
-  private static SpinecutException unreadable(ShelvedFile file, List<Reply<byte[]>> replies) {
+  private static SpinecutException unreadable(
+      ShelvedFile file, List<Reply<Member, byte[]>> replies) {
     String code = "RESULT_UNAVAILABLE";
     if (replies.stream().filter(WorkerShelf::hasNoCopy).count() == file.disks().size()) {
       code = LOST;
@@ -219,7 +220,7 @@ final class WorkerShelf implements Shelf {
         code, "no copy of a part of the result can be read" + causes(replies));
   }
 
-  private static boolean hasNoCopy(Reply<byte[]> reply) {
+  private static boolean hasNoCopy(Reply<Member, byte[]> reply) {
     String code = Objects.requireNonNull(reply.failure()).code();
     return Set.of("NO_COPY", "CORRUPT_COPY", "DISK_FAILED").contains(code);
   }
@@ -261,7 +262,7 @@ final class WorkerShelf implements Shelf {
             .build();
     List<Member> candidates = new ArrayList<>(List.of(firstChoice));
     candidates.addAll(shuffled(Keepers.in(address)));
-    List<Reply<byte[]>> replies =
+    List<Reply<Member, byte[]>> replies =
         shelves.race(
             shelves.bestFirst(candidates).stream().distinct().limit(MOST_MERGE_ATTEMPTS).toList(),
             MERGE_PATIENCE.plusSeconds(merge.bytes() / SLOWEST_MERGED_BYTES_PER_SECOND),
@@ -272,7 +273,7 @@ final class WorkerShelf implements Shelf {
         .orElseThrow(() -> unsorted(replies));
   }
 
-  private static SpinecutException unsorted(List<Reply<byte[]>> replies) {
+  private static SpinecutException unsorted(List<Reply<Member, byte[]>> replies) {
     return replies.stream()
         .map(reply -> Objects.requireNonNull(reply.failure()))
         .filter(failure -> failure.code().equals(NO_ROOM))
@@ -288,14 +289,14 @@ final class WorkerShelf implements Shelf {
     return copy;
   }
 
-  private static <T> List<T> values(List<Reply<T>> replies) {
+  private static <T> List<T> values(List<Reply<Member, T>> replies) {
     return replies.stream()
         .filter(reply -> reply.failure() == null)
         .map(reply -> Objects.requireNonNull(reply.value()))
         .toList();
   }
 
-  private static <T> String causes(List<Reply<T>> replies) {
+  private static <T> String causes(List<Reply<Member, T>> replies) {
     return replies.stream()
         .map(reply ->
             reply.failure() instanceof SpinecutException failure

@@ -90,13 +90,14 @@ final class Hedging {
     if (call.run.job.background) {
       return judgeInBackground(call, silence);
     }
-    boolean matters = silence > bearableSilence(call, now - silence);
+    boolean matters =
+        silence > bearableSilence(call, now - silence)
+            && silence > policy.silent().toNanos()
+            && silence > Math.min(2 * call.run.usualPauseNanos(now), MOST_BEARABLE_NANOS);
     if (matters && silence > Math.max(policy.lost().toNanos(), 8 * usual)) {
       return Lateness.LOST;
     }
-    if (matters
-        && silence > Math.max(policy.silent().toNanos(), 4 * usual)
-        && silence > 1.5 * call.share.worker.longestGapNanos(now)) {
+    if (matters && silence > 4 * usual && silence > 1.5 * call.share.worker.longestGapNanos(now)) {
       return Lateness.SILENT;
     }
     if (waitsLikeTheOthers(call, now)) {

@@ -59,6 +59,8 @@ public final class SuperstepRun {
   /** Whether silence is a machine's fault, and no sign that all are starved. */
   boolean fewAreSuspect;
 
+  private double usualPauseNanos = -1;
+  private long pausesReckonedNanos;
   private int heardShares;
   private int coldShares;
   int filled;
@@ -169,6 +171,19 @@ public final class SuperstepRun {
         silent.forEach(call -> call.lateness = Call.Lateness.ON_TIME);
       }
     }
+  }
+
+  /** The longest recent silence of its median worker. Where all pause, a pause is no fault. */
+  double usualPauseNanos(long now) {
+    if (usualPauseNanos < 0 || now - pausesReckonedNanos > TaskService.BATCH_NANOS) {
+      pausesReckonedNanos = now;
+      usualPauseNanos =
+          shares.values().stream()
+              .mapToDouble(share -> share.worker.longestGapNanos(now))
+              .sorted()
+              .toArray()[(shares.size() - 1) / 2];
+    }
+    return usualPauseNanos;
   }
 
   void countSuspects() {

@@ -1,24 +1,27 @@
 package io.spinecut.cluster.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
-import io.spinecut.cluster.storage.Concurrency.Pending;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.MemoryUse;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.stream.Collectors;
 
 /** A coordinator's cache of manifests, which it reads from workers. */
 public final class Manifests {
-  private static final Duration POLL = Duration.ofMillis(1);
-  private static final long HEDGE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration PATIENCE = Duration.ofMillis(100);
 
   private record Key(String upload, ByteString info) {}
 
@@ -72,26 +75,17 @@ public final class Manifests {
   }
 
   private byte[] read(FileName file, List<Source> sources) {
-    List<Pending<byte[]>> reads = new ArrayList<>();
-    StringBuilder causes = new StringBuilder();
-    long lastStart = 0;
-    for (int started = 0; started < sources.size() || !reads.isEmpty(); ) {
-      long now = concurrency.nanoTime();
-      if (started < sources.size() && (reads.isEmpty() || now - lastStart > HEDGE_NANOS)) {
-        Source source = sources.get(started++);
-        reads.add(concurrency.fork(() -> copies.read(file, List.of(source))));
-        lastStart = now;
-      }
-      concurrency.sleep(POLL);
-      for (Pending<byte[]> read : reads.stream().filter(Pending::isDone).toList()) {
-        try {
-          return read.join();
-        } catch (SpinecutException e) {
-          causes.append("; ").append(e.getMessage());
-          reads.remove(read);
-        }
-      }
+    Queue<Source> untried = new ArrayDeque<>(sources);
+    Race<Source, byte[]> race =
+        new Race<>(concurrency, _ -> {}, source -> copies.read(file, List.of(source)));
+    race.run(1, PATIENCE, () -> Optional.ofNullable(untried.poll()));
+    if (!race.successes().isEmpty()) {
+      return requireNonNull(race.successes().getFirst().value());
     }
+    String causes =
+        race.failures().stream()
+            .map(it -> "; " + requireNonNull(it.failure()).getMessage())
+            .collect(Collectors.joining());
     throw SpinecutException.unavailable(
         "MANIFEST_UNAVAILABLE", "every copy of the version's manifest is out of reach" + causes);
   }

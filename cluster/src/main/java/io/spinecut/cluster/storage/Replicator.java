@@ -39,7 +39,7 @@ public final class Replicator {
   public record Effort(Duration patience, int mostFailures) {}
 
   /** The workers that have synced the files, each on its own machine, and those that failed. */
-  public record Outcome(List<Member> holders, List<Race.Reply<Boolean>> failures) {
+  public record Outcome(List<Member> holders, List<Race.Reply<Member, Boolean>> failures) {
     public List<SpinecutException> causes() {
       return failures.stream().map(it -> Objects.requireNonNull(it.failure())).toList();
     }
@@ -78,10 +78,10 @@ public final class Replicator {
    */
   public Outcome replicate(Choice choice, Effort effort, Consumer<Member> give) {
     Map<Long, Member> uncalled = candidates(choice);
-    Race<Boolean> race =
+    Race<Member, Boolean> race =
         new Race<>(
             concurrency,
-            suspects,
+            suspects::add,
             worker -> {
               give.accept(worker);
               return true;
@@ -96,12 +96,12 @@ public final class Replicator {
     return outcome(race);
   }
 
-  private static boolean isWorthAnother(Race<Boolean> race, Effort effort) {
+  private static boolean isWorthAnother(Race<Member, Boolean> race, Effort effort) {
     Outcome soFar = outcome(race);
     return soFar.failures.size() <= effort.mostFailures && soFar.faultsOfTheSource().isEmpty();
   }
 
-  private static Outcome outcome(Race<Boolean> race) {
+  private static Outcome outcome(Race<Member, Boolean> race) {
     return new Outcome(race.successes().stream().map(Race.Reply::worker).toList(), race.failures());
   }
 

@@ -155,6 +155,36 @@ class AdmissionTest {
         .isEqualTo(begun.subList(64 - evicted, 64));
   }
 
+  /** Eight costly queries a second, of which none ends, and far fewer than there are places. */
+  @Test
+  void aRushIsNoticedByItsBacklogOnTheWorkersAndAQuietUserLeadsEvenBefore() {
+    admission = new Admission(64, 1_024, 1_000, () -> nanos);
+    var cheap = new QueryCosts.Kind("small", 1);
+    admission.leave(admission.enter("ada", 0, cheap), Work.NONE);
+    admission.leave(admission.enter("first", 0, COSTLY), new Work(SECOND, 0));
+    for (int step = 1; !admission.isOverloaded(); step++) {
+      nanos += SECOND / 8;
+      var _ = tryToEnter("u" + step, COSTLY);
+      if (step == 20) {
+        Ticket own = admission.enter("ada", 0, cheap);
+        assertThat(own.leads()).isTrue();
+        assertThat(admission.enter("bob", 0, COSTLY).leads()).isFalse();
+        admission.leave(own, Work.NONE);
+      }
+    }
+
+    assertThat(admission.running()).isBetween(21, 32);
+  }
+
+  @Test
+  void manySlowQueriesAreNoOverloadUnlessMoreKeepComing() {
+    admission = new Admission(64, 1_024, 1_000, () -> nanos);
+    for (int user = 0; user < 60; user++) {
+      nanos += SECOND / 2;
+      assertThat(admission.enter("u" + user, 0, COSTLY).turn).isCompleted();
+    }
+  }
+
   @Test
   void underOverloadAQueryThatIsKnownToBeCheapIsNotRefusedForCostlyOnes() {
     admission = new Admission(64, 1_024, 1_000, () -> nanos);

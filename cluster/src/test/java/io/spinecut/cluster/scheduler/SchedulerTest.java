@@ -78,6 +78,26 @@ class SchedulerTest {
     assertThat(query.waitMillis()).isBetween(1_000.0, 1_100.0);
   }
 
+  /** Every worker stands still for up to 0.8 s at a time, and for two thirds of the time. */
+  @Test
+  void starvedWorkersAreNotTakenForLost() {
+    SimulatedCluster starved = new SimulatedCluster(1, 48, 1, HedgePolicy.DEFAULT);
+    for (SimulatedCluster.Worker worker : starved.workers.values()) {
+      for (long time = 0; time < 60_000 * MILLIS; ) {
+        long end = time + starved.random.nextLong(800 * MILLIS);
+        starved.at(time, () -> worker.pausedUntil = end);
+        time = end + starved.random.nextLong(400 * MILLIS);
+      }
+    }
+    starved.heartbeatsUntil(60_000 * MILLIS);
+    SimulatedQuery query = starved.submit(0, starved.document(240, 60 * MILLIS), 20);
+    starved.runToEnd();
+
+    int hedged = query.runs.stream().mapToInt(run -> run.hedged).sum();
+    assertThat(query.failed()).isFalse();
+    assertThat(hedged).isLessThan(20 * 240 / 5);
+  }
+
   @Test
   void aWorkerKilledInSuperstep3CostsOnlyItsOwnTasks() {
     SimulatedQuery query = cluster.submit(0, document, 2);

@@ -49,6 +49,13 @@ public final class BlobWriter implements Blobs {
     return copy;
   }
 
+  @Override
+  public void giveWay() {
+    if (out instanceof PausingOutput pausing) {
+      pausing.giveWay();
+    }
+  }
+
   /** Appends bytes of another file, in steps that stay in the cache, and returns their CRC32C. */
   public int copyUnchecked(BlobFile source, long offset, int length) {
     CRC32C copied = new CRC32C();

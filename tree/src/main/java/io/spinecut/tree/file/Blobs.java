@@ -8,4 +8,9 @@ public interface Blobs {
 
   /** Takes a blob of another file. Damage to it throws before the file has its end. */
   Blob copy(BlobFile source, Blob blob);
+
+  /**
+   * Called about once a millisecond of the work between blobs. It may wait for more urgent work.
+   */
+  default void giveWay() {}
 }

@@ -13,6 +13,11 @@ public final class PausingOutput extends FilterOutputStream {
     this.pause = pause;
   }
 
+  /** Waits as a write would. */
+  void giveWay() {
+    pause.run();
+  }
+
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
     pause.run();

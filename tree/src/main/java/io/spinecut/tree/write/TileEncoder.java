@@ -38,6 +38,7 @@ final class TileEncoder {
   void begin(Blobs target, Census counts, TileLimits limits) {
     alphabets = limits.alphabets();
     file = target::append;
+    out.giveWay = target::giveWay;
     folder.begin();
     columns.census.begin(counts);
   }

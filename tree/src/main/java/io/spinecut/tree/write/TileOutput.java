@@ -37,6 +37,9 @@ final class TileOutput implements ColumnOutput {
       List.of(pages, sets, columnChecksums, lanes, fieldSets, frequentLabels, appendix);
   private int sectionStart;
 
+  /** Runs after each section. */
+  Runnable giveWay = () -> {};
+
   void clear() {
     Arrays.fill(header.bytes(), (byte) 0);
     tables.forEach(ByteWriter::clear);
@@ -201,6 +204,7 @@ final class TileOutput implements ColumnOutput {
     out.writeInt(size);
     out.writeInt(Bytes.checksum(body.array(), sectionStart, body.size()));
     sectionStart = body.size();
+    giveWay.run();
   }
 
   /** Returns the count before. */

@@ -347,6 +347,7 @@ final class Tiler {
   }
 
   private void review() {
+    out.giveWay();
     if (labels.size() > labelLimit || labels.totalBytes() > labelByteLimit) {
       prune();
     }
