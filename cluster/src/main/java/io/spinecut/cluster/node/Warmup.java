@@ -67,6 +67,9 @@ final class Warmup implements AutoCloseable {
   private static final int QUIET_ROUNDS = 3;
   private static final int FIRST_SAMPLES = 2;
 
+  /** With more, the JVM starts compilers as it needs them, which would inherit a low priority. */
+  private static final int FEW_CORES = 3;
+
   private static final int TRIES = 3;
 
   /** A coordinator's ends with a trickle of queries: see {@link #trickle}. */
@@ -149,7 +152,15 @@ final class Warmup implements AutoCloseable {
 
   /** A worker's, which runs real queries' tasks after each round of samples. */
   void start(NodeIdentity identity, Practice practice) {
-    start(identity, () -> practice.runRound(this::awaitTurn), practice::end);
+    Runnable atEnd =
+        () -> {
+          practice.end();
+          // Compiling a new form's code would take half of the core from its first queries.
+          if (Runtime.getRuntime().availableProcessors() <= FEW_CORES) {
+            Jvm.lowerOptimizerPriority();
+          }
+        };
+    start(identity, () -> practice.runRound(this::awaitTurn), atEnd);
   }
 
   private void start(NodeIdentity identity, Runnable afterRound, Runnable atEnd) {
