@@ -61,6 +61,8 @@ So the three of `certificates` cost 2.1 to 2.4 ingests, where they cost 5.4 to 5
 
 On the overloaded host, 1.5 GB of `certificates` with all narrow columns on both sides (816 MB stored) was built in heaps of 256 MB, in 306 CPU s. The grants with two named columns, which we hadn't tried before, take 7 CPU s on 300 MB.
 
+A count on that document, asked five times a second, waited 25 ms at the median and 46 at worst. Beside one narrow build of 7 s it waited 30 and 58. That is one run, on five cores.
+
 We killed the coordinator of a build while it wrote chunks. Another had built the projection 55 s later. The first one's runs were gone after five minutes and its drafts after ten, when their leases ended.
 
 ## What is left
