@@ -598,6 +598,22 @@ class Client:
         """The backups in a folder on this machine, or under an s3:// prefix."""
         return BackupTarget(self._cluster, target, on_progress)
 
+    def purge(
+        self, document: str, *, on_progress: Callable[[Json], object] | None = None
+    ) -> list[str]:
+        """Erases all but a document's latest version, or after its removal all of it.
+
+        Returns the nodes that are down, and so have yet to follow.
+        """
+        path = _path("documents", document, "purge", ticket=self._ticket(), wait=0)
+        reply = self._cluster.send(Request("POST", path))
+        while "stage" in reply:
+            if on_progress:
+                on_progress(reply)
+            path = _path("documents", document, "purge", "wait", wait=_WAIT_MILLIS)
+            reply = self._cluster.send(Request("POST", path))
+        return list(reply["pending"])
+
     def _ticket(self) -> str:
         """Makes a change safe to send again."""
         return str(self._cluster.send(Request("GET", "/v1/ticket"))["ticket"])

@@ -44,3 +44,13 @@ class UpdatesTest(unittest.TestCase):
             self.client.update("updated", "delete nodes //id", if_version=self.source.version + 1)
         self.assertEqual(refusal.exception.code, "VERSION_MISMATCH")
         self.assertEqual(self.exported(), ROWS)
+
+    def test_a_purge_leaves_the_latest_version_and_no_old_answer(self) -> None:
+        asked = self.client.query("updated", "string(/json/_[1]/who)")
+        self.client.update("updated", "delete node /json/_[1]")
+        self.assertEqual(self.client.purge("updated"), [])
+
+        self.assertEqual(self.exported(), b'{"id":2,"who":"bob"}\n')
+        with self.assertRaises(SpinecutError) as refusal:
+            self.client.query("updated", "string(/json/_[1]/who)", id=asked.id)
+        self.assertEqual(refusal.exception.code, "QUERY_EXPIRED")

@@ -167,7 +167,7 @@ class EndToEndTest {
   @Test
   void theCookbooksCommandsPrintWhatItSays() throws IOException {
     Path docs = Path.of("../docs");
-    String session = Files.readString(docs.resolve("guide/cookbook.md")).split("```console", -1)[1];
+    String session = Files.readString(docs.resolve("guide/cookbook.md")).split("```console", 2)[1];
     var steps =
         Pattern.compile("\n\\$ spinecut ((?:'[^']*'|[^'\n])+)\n((?s).*?)(?=\n\\$ |\n```|\\z)")
             .matcher(session)
@@ -180,8 +180,8 @@ class EndToEndTest {
               .matcher(step.group(1))
               .results()
               .map(word -> Objects.requireNonNullElse(word.group(1), word.group()))
-              .map(
-                  word -> word.matches("[\\w-]+\\.(jsonl|csv)") ? docs + "/examples/" + word : word)
+              .map(word ->
+                  word.matches("[\\w-]+\\.(jsonl|csv|xml)") ? docs + "/examples/" + word : word)
               .toArray(String[]::new);
       assertThat(shell().output(words).strip()).isEqualToNormalizingNewlines(step.group(2));
     }

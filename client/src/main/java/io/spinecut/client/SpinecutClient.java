@@ -228,6 +228,25 @@ public final class SpinecutClient {
     return request.run(transport, progress);
   }
 
+  /**
+   * Erases all but a document's latest version, or after {@link #remove} all of it. Returns the
+   * nodes that are down, and so have yet to follow.
+   *
+   * @param progress is told the stage now and then
+   */
+  public List<String> purge(String document, Consumer<String> progress) {
+    JsonObject reply =
+        change(new Request("POST", "documents", document, "purge").parameter("wait", 0));
+    while (reply.has("stage")) {
+      progress.accept(reply.text("stage"));
+      reply =
+          transport.call(
+              new Request("POST", "documents", document, "purge", "wait")
+                  .parameter("wait", WAIT_MILLIS));
+    }
+    return reply.texts("pending");
+  }
+
   /** Gives up an open upload, by the cluster's own ID for it. */
   public void abort(String upload) {
     change(new Request("DELETE", "uploads", upload));

@@ -50,10 +50,6 @@ public final class UpdateQuery {
     }
   }
 
-  public String text() {
-    return source.text();
-  }
-
   public List<Query> listings() {
     return listings;
   }

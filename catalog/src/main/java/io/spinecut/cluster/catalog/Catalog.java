@@ -11,6 +11,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Proposal;
+import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -296,6 +297,12 @@ public interface Catalog extends AutoCloseable {
    * suspends that until this is called again.
    */
   void setRetention(String document, int keepVersions);
+
+  /**
+   * Begins a document's purge, or takes it a step further, and returns how far it has come. The
+   * beginning removes all versions but the latest, and aborts the open uploads. It needs format 7.
+   */
+  Purge purge(Command.OnPurge step);
 
   /** A document's projections, by ID. All calls about those need format 7. */
   List<ProjectionEntry> projections(String document);

@@ -11,6 +11,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Proposal;
+import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
@@ -350,6 +351,11 @@ final class CatalogClient implements Catalog {
     var retention =
         Command.Retention.newBuilder().setDocument(document).setKeepVersions(keepVersions);
     send(once().setSetRetention(retention));
+  }
+
+  @Override
+  public Purge purge(Command.OnPurge step) {
+    return send((step.hasBegin() ? once() : command()).setOnPurge(step)).getPurge();
   }
 
   @Override

@@ -204,6 +204,8 @@ class CommandCostTest {
       catalog.removeDocument("restored");
       asAdmin().endResults("subject", List.of("r10000"));
       catalog.abortUpload("r10001", 1, ByteString.EMPTY);
+      Samples.beginPurge(catalog, "d10001");
+      catalog.purge(Command.OnPurge.newBuilder().setDocument("d10001").build());
     }
 
     private void useQueries() {

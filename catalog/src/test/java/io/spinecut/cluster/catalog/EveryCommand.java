@@ -72,6 +72,7 @@ final class EveryCommand {
     wantRows("conditional" + round);
     project("projected" + round);
     restore("restored" + round);
+    purge("projected" + round);
     for (int step = 0; step < STEPS; step++) {
       try {
         step();
@@ -95,6 +96,16 @@ final class EveryCommand {
     restore.addKeys(catalog.usedKeys().getFirst().toBuilder().setWithdrawn(true));
     catalog.restore(restore.build());
     catalog.restore(Samples.restoreOf(catalog, document, 5).toBuilder().clearBackup().build());
+  }
+
+  private void purge(String document) {
+    append(document);
+    catalog.pin(query(prefix + "purged", document), LEASE);
+    catalog.beginResult(prefix + "purged", USER, LEASE);
+    takeTicket();
+    ask("on_purge { document: '%s' begin { source: 'none' info: 'none' } }", document);
+    Samples.rewriteForPurge(catalog, document);
+    Samples.endPurge(catalog, document);
   }
 
   private void project(String document) {

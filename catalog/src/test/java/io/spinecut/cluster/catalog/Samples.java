@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -99,5 +100,34 @@ public final class Samples {
     assertThatThrownBy(call)
         .isInstanceOfSatisfying(
             SpinecutException.class, refusal -> assertThat(refusal.code()).isEqualTo(code));
+  }
+
+  static Purge beginPurge(Catalog catalog, String document) {
+    var blanks = Purge.Blanks.newBuilder().setInfo(bytes("none")).setSource(bytes("none"));
+    return catalog.purge(onPurge(document).setBegin(blanks).build());
+  }
+
+  static Version rewriteForPurge(Catalog catalog, String document) {
+    String base = catalog.resolve(document, 0, Duration.ZERO).getUploadId();
+    String id = begin(catalog, document, "").getId();
+    catalog.purge(onPurge(document).setRewrite(id).build());
+    return catalog.commit(id, 1, placement(), bytes("anew"), new Catalog.Sharing(base, List.of()));
+  }
+
+  /** Takes its steps until it has ended, or waits for a rewrite. */
+  static Purge endPurge(Catalog catalog, String document) {
+    while (true) {
+      Purge purge = catalog.purge(onPurge(document).build());
+      if (purge.getStage() == Purge.Stage.ENDED || purge.getStage() == Purge.Stage.REWRITING) {
+        return purge;
+      }
+      if (purge.getStage() == Purge.Stage.FILES) {
+        catalog.purge(onPurge(document).setFilesGone(purge.getRevision()).build());
+      }
+    }
+  }
+
+  private static Command.OnPurge.Builder onPurge(String document) {
+    return Command.OnPurge.newBuilder().setDocument(document);
   }
 }

@@ -25,6 +25,7 @@ public final class Commands {
           "ls",
           "rm",
           "keep",
+          "purge",
           "projections",
           "backup",
           "restore",
@@ -73,6 +74,7 @@ public final class Commands {
       case "query" -> new QueryCommand(terminal);
 
       case "update" -> new UpdateCommand(terminal);
+      case "purge" -> new PurgeCommand(terminal);
       case "nest" -> new NestCommand(terminal);
       case "eval" -> new EvalCommand(terminal);
       case "explain" -> new ExplainCommand(terminal);

@@ -46,6 +46,7 @@ public final class DocumentRoutes {
 
   static boolean takesIfMatch(Routes.Route route) {
     return route.path().equals(RETENTION)
+        || route.path().equals(PurgeRoutes.PURGE)
         || (route.path().equals(DOCUMENT) && route.method().equals(HandlerType.DELETE));
   }
 

@@ -24,7 +24,9 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,25 +38,46 @@ import java.util.stream.IntStream;
 public final class Updating implements Recipe {
   private static final Spool.Limits SPOOL = new Spool.Limits(64, 8 << 20);
 
-  private final UpdateQuery update;
-  private final Parameters parameters;
+  private final List<Query> listings;
+  private final List<Object> identity;
   private final boolean isDryRun;
+
+  /** Present for a purge's rewrite. */
+  private final Optional<Consumer<String>> announcer;
+
+  private Updating(
+      List<Query> listings,
+      List<Object> identity,
+      boolean isDryRun,
+      Optional<Consumer<String>> announcer) {
+    this.listings = listings;
+    this.identity = identity;
+    this.isDryRun = isDryRun;
+    this.announcer = announcer;
+  }
 
   /** Throws unless the text is an update. A dry run checks and counts, and stores nothing. */
   public Updating(String text, Parameters parameters, boolean isDryRun) {
-    this.update = new UpdateQuery(text, parameters);
-    this.parameters = parameters;
-    this.isDryRun = isDryRun;
+    this(
+        new UpdateQuery(text, parameters).listings(),
+        List.of("update", text, HexFormat.of().formatHex(parameters.bytes()), isDryRun),
+        isDryRun,
+        Optional.empty());
+  }
+
+  /** Changes nothing, but writes every chunk anew. The announcer is told its upload's ID first. */
+  public static Updating rewritingAll(Consumer<String> announcer) {
+    return new Updating(List.of(), List.of("purge"), false, Optional.of(announcer));
   }
 
   @Override
   public List<Object> identity() {
-    return List.of("update", update.text(), HexFormat.of().formatHex(parameters.bytes()), isDryRun);
+    return identity;
   }
 
   @Override
   public List<Query> queries() {
-    return update.listings();
+    return listings;
   }
 
   boolean isDryRun() {
@@ -68,7 +91,7 @@ public final class Updating implements Recipe {
     try (var spool = new Spool(crew, SPOOL, base.chunkCount(), 0)) {
       var routing =
           Routing.newBuilder().setIndex(ByteString.copyFrom(NodeIndex.of(base).toBytes()));
-      for (Query listing : update.listings()) {
+      for (Query listing : listings) {
         QueryVersions read = listing.namesDocuments() ? versions : QueryVersions.of(versions.own());
         try (StoredResults.Temporary rows = crew.newShelf()) {
           Query.Result result = list(listing, read, runner, rows.shelf());
@@ -79,7 +102,7 @@ public final class Updating implements Recipe {
       spool.settle("sorting");
       Set<Integer> edited =
           IntStream.range(0, base.chunkCount())
-              .filter(chunk -> spool.input(chunk).getBytes() > 0)
+              .filter(chunk -> announcer.isPresent() || spool.input(chunk).getBytes() > 0)
               .boxed()
               .collect(Collectors.toSet());
       Revising.Performer performer =
@@ -104,6 +127,11 @@ public final class Updating implements Recipe {
               .setReplaced(plan.replaced());
       if (!isDryRun) {
         crew.begin("writing", plan.revisions().size());
+      }
+      if (announcer.isPresent()) {
+        announcer.get().accept(target.upload());
+        target.commitAnew(plan, performer);
+      } else if (!isDryRun) {
         target.commit(plan, origin.build(), performer);
       }
       return new Derivation.Outcome(origin, List.copyOf(hints));

@@ -107,8 +107,20 @@ final class Finisher {
 
   /** For an update, which has no drafts. Its manifest goes to these disks, if they are sound. */
   Finisher(
-      Services services, Manifests manifests, OpenUpload upload, Origin origin, List<Long> home) {
-    this(services, manifests, upload, new SliceChain(Format.XML), List.of(), origin);
+      Services services,
+      Manifests manifests,
+      OpenUpload upload,
+      Optional<Origin> origin,
+      List<Long> home) {
+    this(
+        services,
+        manifests,
+        upload,
+        new SliceChain(Format.XML),
+        List.of(),
+        OptionalInt.empty(),
+        "",
+        origin);
     piles.add(new Pile(0, new ArrayList<>(), new LinkedHashSet<>(home)));
   }
 

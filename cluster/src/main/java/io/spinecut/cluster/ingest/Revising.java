@@ -9,6 +9,7 @@ import io.spinecut.cluster.ingest.proto.RewriteRequest;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.VersionFiles;
+import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.error.SpinecutException;
@@ -75,8 +76,26 @@ public final class Revising {
     return services.peers().concurrency().map(tasks, width(), inspection);
   }
 
-  /** Each new chunk goes to the disks of the one whose place it takes. */
   public void commit(Update plan, Origin origin, Performer performer) {
+    String segment = stored.version().getUploadId();
+    commit(plan, Optional.of(origin), performer, reports -> plan.finish(segment, reports));
+  }
+
+  /** The same for a plan that writes every chunk anew, and changes nothing. */
+  public void commitAnew(Update plan, Performer performer) {
+    commit(plan, VersionInfo.of(stored.version()).origin(), performer, plan::finishAnew);
+  }
+
+  public String upload() {
+    return upload.id();
+  }
+
+  /** Each new chunk goes to the disks of the one whose place it takes. */
+  private void commit(
+      Update plan,
+      Optional<Origin> origin,
+      Performer performer,
+      Function<List<byte[]>, Manifest> manifest) {
     List<List<Long>> homes = new ArrayList<>();
     List<NewFiles.Maker> makers = new ArrayList<>();
     for (UpdateTask task : plan.revisions()) {
@@ -87,7 +106,7 @@ public final class Revising {
     var finisher = new Finisher(services, manifests, upload, origin, home(0));
     List<byte[]> reports =
         finisher.addChunks(makers, homes, width()).stream().map(ByteString::toByteArray).toList();
-    Manifest after = plan.finish(stored.version().getUploadId(), reports);
+    Manifest after = manifest.apply(reports);
     requireWanted.run();
     var shared = new VersionFiles(services.peers(), stored.version(), after.sharedSegments());
     var _ = finisher.commit(after, SkippedLines.NONE, Optional.of(shared));

@@ -9,6 +9,7 @@ import io.spinecut.cluster.api.DocumentRoutes;
 import io.spinecut.cluster.api.Guard;
 import io.spinecut.cluster.api.Metrics;
 import io.spinecut.cluster.api.ProjectionRoutes;
+import io.spinecut.cluster.api.PurgeRoutes;
 import io.spinecut.cluster.api.QueryRoutes;
 import io.spinecut.cluster.api.QueryTargets;
 import io.spinecut.cluster.api.ResultRoutes;
@@ -34,6 +35,8 @@ import io.spinecut.cluster.projections.ProjectionBudget;
 import io.spinecut.cluster.projections.ProjectionBuilder;
 import io.spinecut.cluster.projections.ProjectionGuesser;
 import io.spinecut.cluster.projections.ProjectionSettings;
+import io.spinecut.cluster.purge.Leftovers;
+import io.spinecut.cluster.purge.Purger;
 import io.spinecut.cluster.queries.AnswerHomes;
 import io.spinecut.cluster.queries.Evaluator;
 import io.spinecut.cluster.queries.NamedDocuments;
@@ -207,6 +210,10 @@ final class Coordinator {
     var derivations =
         parts.add(new Derivations(catalog, storage.uploads(), queries, stored, transfers::get));
     new DerivationRoutes(derivations, tickets).addTo(routes);
+    new PurgeRoutes(
+            new Purger(catalog, derivations, new Leftovers(catalog, voters, transfers::get)),
+            tickets)
+        .addTo(routes);
     var budget = new ProjectionBudget(catalog, view, projecting);
     new ProjectionRoutes(catalog, view, tickets, advisor, budget).addTo(routes);
     var builder = new ProjectionBuilder(config.id(), catalog, view, derivations);

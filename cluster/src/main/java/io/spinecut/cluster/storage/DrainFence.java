@@ -9,7 +9,7 @@ import java.time.Duration;
  * Tells a worker's store whether it is draining. A worker is called drained on the strength of an
  * inventory, so no draft or result may arrive after that, from a writer that chose it earlier.
  */
-final class DrainFence {
+public final class DrainFence {
   /** An older record is believed once nobody repeats the newer, as after a restore. */
   private static final long MEMORY_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -24,7 +24,7 @@ final class DrainFence {
   }
 
   /** What every request for an inventory must say. */
-  static InventoryRequest.Builder requestTo(Member worker) {
+  public static InventoryRequest.Builder requestTo(Member worker) {
     return InventoryRequest.newBuilder()
         .setDraining(MemberStates.isDraining(worker))
         .setMemberRevision(worker.getRevision());

@@ -1,6 +1,9 @@
 package io.spinecut.tree.splice;
 
 import io.spinecut.tree.Extent;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Rim;
 import io.spinecut.tree.Skeleton;
 import io.spinecut.tree.census.Census;
 import io.spinecut.tree.census.DepthProfile;
@@ -66,7 +69,10 @@ public final class Update {
     }
     piecesOfChunk =
         IntStream.range(0, depths.length).boxed().collect(Collectors.groupingBy(base::chunkOf));
-    edited = inspectUntilSettled(chunks);
+    // A chunk may be listed though no piece lies in it.
+    edited =
+        inspectUntilSettled(
+            chunks.stream().filter(piecesOfChunk::containsKey).collect(Collectors.toSet()));
     Map<Stretch, EditedTour.Part> parts = new LinkedHashMap<>();
     edited.parts().forEach(part -> parts.put(part.stretch, part));
     assembly =
@@ -178,6 +184,31 @@ public final class Update {
       throw new IllegalStateException("an update has lost or gained nodes");
     }
     return manifest;
+  }
+
+  /**
+   * The manifest if every chunk was written anew. It keeps nothing of the base's, whose ranges and
+   * labels may show what earlier versions held.
+   */
+  public Manifest finishAnew(List<byte[]> revised) {
+    var parts = new ManifestParts(Rim.NONE);
+    List<Rewrite.Result> results = new ArrayList<>();
+    for (byte[] bytes : revised) {
+      var report = Revision.Report.fromBytes(bytes);
+      report.result().chunk().addTo(parts.census, new DepthProfile());
+      parts.depths.merge(report.written().depths());
+      results.add(report.result());
+    }
+    parts.addRewritten(results, 0);
+    Manifest manifest = parts.finish(base.format(), base.sourceBytes(), assembly.pieces(results));
+    if (assembly.keptChunks().length > 0 || manifest.nodes() != base.nodes()) {
+      throw Manifest.conversionDiffers();
+    }
+    Set<String> gone =
+        base.csvColumns().byName().keySet().stream()
+            .filter(name -> !parts.census.mayOccur(LabelTest.named(NodeKind.ELEMENT, name)))
+            .collect(Collectors.toSet());
+    return manifest.with(base.csvColumns().without(gone));
   }
 
   /** An estimate, from the work in the new chunks. */

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -64,6 +65,10 @@ final class LogApplier extends BaseStateMachine {
   private volatile boolean paused;
   private long snapshotDueNanos = System.nanoTime();
   private final AppliedIndex appliedIndex;
+  private final AtomicLong loads = new AtomicLong();
+
+  /** Keeps the store open for a compaction, beside which entries are applied. */
+  private final Object compaction = new Object();
 
   /** By the request ID of the entry at which each is wanted. */
   private final Map<String, FutureTask<Long>> copies = new ConcurrentHashMap<>();
@@ -180,6 +185,12 @@ final class LogApplier extends BaseStateMachine {
     return ask(state -> state.read(command)).flatMap(result -> result);
   }
 
+  /** See {@link CatalogState#forLog}. */
+  Command forLog(Command command) {
+    boolean hasData = command.hasRecord() || command.hasSaveProgress() || command.hasAbortUpload();
+    return hasData ? ask(state -> state.forLog(command)).orElse(command) : command;
+  }
+
   /** Reads what has been applied. Empty if the store is closed. */
   synchronized <T> Optional<T> ask(Function<CatalogState, T> question) {
     return state().map(question);
@@ -233,6 +244,26 @@ final class LogApplier extends BaseStateMachine {
     Objects.requireNonNull(open).store.checkpoint(dir);
     TermIndex last = getLastAppliedTermIndex();
     return last == null ? RaftLog.INVALID_LOG_INDEX : last.getIndex();
+  }
+
+  /** How often a snapshot has been loaded into the working store. */
+  long loads() {
+    return loads.get();
+  }
+
+  void compactStore() throws IOException {
+    synchronized (compaction) {
+      if (open instanceof Open current) {
+        current.store.compact();
+      }
+    }
+  }
+
+  /** Takes a snapshot, and deletes all others. Returns false if that can't be done just now. */
+  synchronized boolean replaceSnapshots() throws IOException {
+    SnapshotInfo before = snapshots.getLatestSnapshot();
+    long covered = before == null ? RaftLog.INVALID_LOG_INDEX : before.getIndex();
+    return takeSnapshot() > covered && snapshots.keepNewest(1);
   }
 
   @Override
@@ -293,14 +324,17 @@ final class LogApplier extends BaseStateMachine {
   }
 
   private void closeStore() {
-    if (open != null) {
-      open.store.close();
-      open = null;
+    synchronized (compaction) {
+      if (open != null) {
+        open.store.close();
+        open = null;
+      }
     }
   }
 
   private void load() throws IOException {
     closeStore();
+    loads.incrementAndGet();
     RocksStore store = snapshots.openLatest(folder.scratch().resolve("store"));
     BufferedStore buffer = new BufferedStore(store);
     open = new Open(store, buffer, new CatalogState(buffer));

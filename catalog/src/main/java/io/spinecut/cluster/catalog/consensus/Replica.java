@@ -83,6 +83,7 @@ final class Replica implements AutoCloseable {
   private final LogDamage damage;
   private final VoteGate gate;
   private final LogApplier applier;
+  private final Erasure erasure;
   private final Timeouts timeouts = new Timeouts(System::nanoTime);
   private final VoterListGuard guard;
   private final Objection objection;
@@ -119,6 +120,7 @@ final class Replica implements AutoCloseable {
       gate.admit(gate.boot());
     }
     applier = new LogApplier(folder, this::applied, failure -> logFailure = failure);
+    erasure = new Erasure(folder, applier, config.snapshotEntries());
     guard = new VoterListGuard(applier);
     objection = new Objection(applier, this::voters, folder.objection());
     probe = new LeaderProbe(channels);
@@ -181,6 +183,10 @@ final class Replica implements AutoCloseable {
 
   Witnesses witnesses() {
     return witnesses;
+  }
+
+  Erasure erasure() {
+    return erasure;
   }
 
   Objection objection() {
@@ -495,6 +501,7 @@ final class Replica implements AutoCloseable {
         .setAppliedIndex(division.getInfo().getLastAppliedIndex())
         .addAllVoters(voters())
         .addAllBehind(leads() ? behind() : List.of())
+        .setErasedRevision(erasure.erasedRevision())
         .setFounder(seat.getFoundersCount() > 0)
         .setObjection(objection.standing(division).map(Throwable::getMessage).orElse(""))
         .setRollback(applier.rollback().map(Throwable::getMessage).orElse(""))

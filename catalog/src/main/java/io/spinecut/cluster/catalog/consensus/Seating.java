@@ -72,6 +72,11 @@ final class Seating {
     return reply.hasResult() && !reply.getResult().hasRefusal();
   }
 
+  /** Has the leader append a command, if there is one. */
+  void submit(Command command) {
+    var _ = askLeader(voter -> voter.submit(command));
+  }
+
   /** On the leader. Returns false if the caller should ask again. */
   boolean confirm(Replica replica, Peer peer) {
     RaftPeerId id = RaftPeerId.valueOf(peer.getId());

@@ -125,17 +125,21 @@ final class Snapshots implements StateMachineStorage {
         Files.exists(dir)
             ? newestFirst().stream().mapToLong(it -> position(it).getIndex()).max().orElse(-1)
             : -1;
-    long first =
-        (Files.exists(log) ? list(log) : List.<Path>of())
-            .stream()
-                .map(it -> SEGMENT.matcher(it.getFileName().toString()))
-                .filter(Matcher::matches)
-                .mapToLong(it -> Long.parseLong(it.group(1)))
-                .min()
-                .orElse(0);
+    long first = segmentStarts(log).stream().findFirst().orElse(0L);
     return first > covered + 1
         ? Optional.of(dir + " has no snapshot of the entries before " + first)
         : Optional.empty();
+  }
+
+  /** The first entry of each of a log's files, in order. */
+  static List<Long> segmentStarts(Path log) throws IOException {
+    return (Files.exists(log) ? list(log) : List.<Path>of())
+        .stream()
+            .map(it -> SEGMENT.matcher(it.getFileName().toString()))
+            .filter(Matcher::matches)
+            .map(it -> Long.parseLong(it.group(1)))
+            .sorted()
+            .toList();
   }
 
   /** Checks what Ratis has received: a folder for the transfer, with the snapshot's in it. */
@@ -167,12 +171,21 @@ final class Snapshots implements StateMachineStorage {
 
   @Override
   public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
-    for (Path old : newestFirst().stream().skip(policy.getNumSnapshotsRetained()).toList()) {
-      if (!lent.contains(position(old))) {
+    var _ = keepNewest(policy.getNumSnapshotsRetained());
+  }
+
+  /** Returns false if an older one is lent, and so stays. */
+  synchronized boolean keepNewest(int count) throws IOException {
+    boolean areGone = true;
+    for (Path old : newestFirst().stream().skip(count).toList()) {
+      if (lent.contains(position(old))) {
+        areGone = false;
+      } else {
         abandoned.accumulateAndGet(position(old).getIndex(), Math::max);
         FileUtils.deleteFully(old);
       }
     }
+    return areGone;
   }
 
   @Override

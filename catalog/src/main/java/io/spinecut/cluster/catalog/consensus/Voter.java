@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,9 @@ public final class Voter implements AutoCloseable {
 
   private final Thread scrubber =
       Thread.ofPlatform().daemon().name("voter-scrub").unstarted(this::keepScrubbing);
+
+  private final Thread eraser =
+      Thread.ofPlatform().daemon().name("voter-erasure").unstarted(() -> repeat(this::erase));
 
   private long tickedNanos = System.nanoTime();
   private long complainedNanos = tickedNanos;
@@ -152,6 +156,7 @@ public final class Voter implements AutoCloseable {
       voter.canvasser.start();
       voter.clerk.start();
       voter.scrubber.start();
+      voter.eraser.start();
       return voter;
     } catch (IOException | IllegalStateException | CompletionException e) {
       throw unusable(config, e);
@@ -334,6 +339,17 @@ public final class Voter implements AutoCloseable {
     }
   }
 
+  private void erase(Replica current) {
+    try {
+      if (current.gate().isAdmitted() && current.division().getInfo().getLeaderId() != null) {
+        current.erasure().tend(seating::submit);
+      }
+    } catch (IOException e) {
+      LOG.warn("Voter {} cannot yet erase what was purged", config.name(), e);
+      LockSupport.parkNanos(COMPLAINT_NANOS);
+    }
+  }
+
   private void repeat(Consumer<Replica> consultation) {
     try {
       while (true) {
@@ -460,7 +476,7 @@ public final class Voter implements AutoCloseable {
 
   private void endThreads() {
     closed = true;
-    List.of(watcher, seatKeeper, canvasser, clerk, scrubber).forEach(Thread::interrupt);
+    List.of(watcher, seatKeeper, canvasser, clerk, scrubber, eraser).forEach(Thread::interrupt);
   }
 
   private void stop(String why) {

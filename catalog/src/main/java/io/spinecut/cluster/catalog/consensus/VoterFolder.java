@@ -236,6 +236,16 @@ final class VoterFolder {
     return dir.resolve("retired");
   }
 
+  /** What is set aside after a purge has been carried out here has nothing of it, and stays. */
+  void deleteRetiredOnce(long purge) throws IOException {
+    Path note = dir.resolve("purged");
+    byte[] content = Long.toString(purge).getBytes(US_ASCII);
+    if (!Files.exists(note) || !Arrays.equals(Files.readAllBytes(note), content)) {
+      FileUtils.deleteFully(retired());
+      DurableFiles.replace(note, out -> out.write(content));
+    }
+  }
+
   /**
    * Sets the log aside and draws a new ID. The ID changes first: after a crash part of the way, the
    * folder again holds a voter without a seat, and is retired again.

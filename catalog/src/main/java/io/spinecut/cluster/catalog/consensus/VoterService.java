@@ -121,7 +121,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
     CompletableFuture<Optional<Result>> result =
         read.isPresent()
             ? completedFuture(read)
-            : leader.witnesses().noting(command, leader.submit(command));
+            : leader.witnesses().noting(command, leader.submit(leader.applier().forLog(command)));
     if (Witnesses.mustSee(command)
         && result.join().filter(done -> !done.hasRefusal()).isPresent()) {
       leader.witnesses().tellPanel();

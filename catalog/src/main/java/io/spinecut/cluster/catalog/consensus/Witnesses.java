@@ -84,6 +84,7 @@ final class Witnesses {
   static boolean mustSee(Command command) {
     return command.hasCommit()
         || command.hasRemove()
+        || command.getOnPurge().hasBegin()
         || command.hasRevokeToken()
         || command.hasAcceptLoss()
         || timeInId(command) > System.currentTimeMillis() + AHEAD.toMillis();

@@ -196,6 +196,10 @@ final class BackedUpVersions {
     }
   }
 
+  boolean isFreeing() {
+    return !dropped.first(1).isEmpty();
+  }
+
   /** Frees some of what was dropped, and leaves the rest to a timer. */
   void freeDropped() {
     List<StringValue> owners = dropped.first(FREED_AT_ONCE + 1);

@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.PlacedGroup;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -62,6 +63,7 @@ public final class CatalogState {
   private final Ledger ledger;
   private final TokenTable tokens;
   private final Mandates mandates;
+  private final Purges purges;
   private final Table<Result> requests;
   private final Table<Int64Value> restoredFrom;
 
@@ -85,6 +87,17 @@ public final class CatalogState {
     mandates = new Mandates(timeline, members, placements, documents, uploads, tokens);
     requests = new Table<>(store, "request", Result.parser());
     restoredFrom = restoredFrom(store);
+    purges =
+        new Purges(
+            store,
+            timeline,
+            history,
+            documents,
+            uploads,
+            ledger,
+            projections,
+            uploadRecords,
+            requests);
   }
 
   /** Applies a command where there is no log to number it. */
@@ -153,7 +166,8 @@ public final class CatalogState {
         || QueryVersions.formatFor(command.getPin().getQuery()) > timeline.format()
         || convertsToNewest(command.getConvert()) && !timeline.isFormat7()
         || command.hasOnProjections() && !timeline.hasProjections()
-        || (command.hasRestore() || command.hasListKeys()) && !timeline.isFormat7()
+        || (command.hasRestore() || command.hasListKeys() || command.hasOnPurge())
+            && !timeline.isFormat7()
         || command.hasEndResults() && !timeline.isBinding()
         || sharesFiles(command) && !timeline.isTallied()) {
       // It must stay out of the log, where a voter of the earlier release would stop at it.
@@ -247,6 +261,16 @@ public final class CatalogState {
         .setRestoredFrom(backup)
         .addAllRemovals(documents.seenRemovals())
         .build();
+  }
+
+  /** The command as a leader logs it. It has the same effect, but no data that would be ignored. */
+  public synchronized Command forLog(Command command) {
+    return purges.withoutDiscarded(command);
+  }
+
+  /** The last one that has ended, of any document. */
+  public synchronized Optional<Purge> lastPurge() {
+    return purges.lastEnded();
   }
 
   public synchronized int format() {
@@ -402,10 +426,11 @@ public final class CatalogState {
       case SAVE_PROGRESS -> result.setUpload(uploads.saveProgress(command.getSaveProgress()));
       case GET_PROGRESS -> result.addAllParts(uploads.progress(command.getGetProgress()));
       case COMMIT -> {
-        uploads
-            .get(command.getCommit().getPlacement().getUploadId())
-            .ifPresent(projections::checkCommit);
+        Optional<Upload> upload = uploads.get(command.getCommit().getPlacement().getUploadId());
+        upload.ifPresent(projections::checkCommit);
+        upload.ifPresent(purges::checkCommit);
         result.addVersions(uploads.commit(command.getCommit()));
+        upload.filter(it -> !it.hasVersion()).ifPresent(purges::follow);
         projections.follow(result.getVersions(0));
         workerLists.noteCommit();
       }
@@ -453,6 +478,7 @@ public final class CatalogState {
       }
       case ON_PROJECTIONS ->
           result.addAllProjections(projections.execute(command.getOnProjections()));
+      case ON_PURGE -> result.setPurge(purges.execute(command.getOnPurge()));
       case PIN -> result.setQuery(ledger.pin(command.getPin()));
       case HOLD -> ledger.holdWithoutId(command.getHold()).putInto(result.getQueryBuilder());
       case RECORD -> result.setQuery(ledger.whole(ledger.record(command.getRecord())));

@@ -402,6 +402,52 @@ final class Documents implements QueryVersions.Source {
     return current(version);
   }
 
+  /** Gives the latest version the files of an upload that shares none. */
+  Version replaceLatest(Upload upload, Command.Commit commit) {
+    String name = upload.getDocument();
+    Version old = document(name).getLatest();
+    Version version = old.toBuilder().setUploadId(upload.getId()).setInfo(commit.getInfo()).build();
+    placements.put(commit.getPlacement().toBuilder().setAppended(false).build());
+    uploads.put(
+        upload.toBuilder().setState(Upload.State.COMMITTED).setVersion(version).build(),
+        upload.getId());
+    versions.put(StringValue.of(upload.getId()), name, Table.ordered(version.getNumber()));
+    trim(document(name).toBuilder());
+    noteRetirement();
+    deleteUnlessHeld(uploads.get(old.getUploadId()).orElseThrow());
+    return current(version);
+  }
+
+  /** Whether the latest version's files or manifest come in part from earlier versions. */
+  boolean isLatestAppended(String name) {
+    String id = document(name).getLatest().getUploadId();
+    return document(name).hasLatest()
+        && (placements.get(id).orElseThrow().getAppended() || !sharedBy(id).isEmpty());
+  }
+
+  /** Removes the earlier versions as a user would, with what is kept of them for backups. */
+  void keepOnlyLatest(String name) {
+    backedUp.releaseAll(name);
+    noteRetirement();
+    Document.Builder document = changed(document(name));
+    if (document.hasLatest()) {
+      long latest = document.getLatest().getNumber();
+      sweep(document, latest);
+      trim(document.setVersionCount(1).setRemovedNumber(latest - 1));
+    }
+  }
+
+  /** Whether timers have yet to release some of what has been removed. */
+  boolean isLettingGo(String name) {
+    return document(name).getSweptNumber() < document(name).getFirstNumber()
+        || backedUp.isFreeing();
+  }
+
+  /** For a removed version. Its readers then find its files gone. */
+  void deleteThoughHeld(Upload removed) {
+    segments.release(removed);
+  }
+
   Version convert(Command.Convert request) {
     String id = convertedId(request);
     Optional<Upload> done = uploads.get(id);

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,8 @@ final class Ledger {
 
   /** Every voter keeps them for as long as their query's answer. */
   static final long MOST_OPTION_BYTES_OF_A_USER = 1L << 30;
+
+  private static final long PAGE_BYTES = 4 << 20;
 
   /** The comment that begins a query which a program asks for its own needs. */
   private static final String UNLISTED = "(: unlisted :)";
@@ -65,6 +69,14 @@ final class Ledger {
         .map(this::expireIfRestored)
         // Whoever is told that it has expired may rely on that.
         .map(entry -> entry.getDormant() ? save(entry.toBuilder().clearDormant()) : entry);
+  }
+
+  /** Whether the ID can never get an answer. It changes nothing. */
+  boolean hasExpired(Command.QueryName name) {
+    return entries
+        .get(name.getUser(), name.getId())
+        .filter(it -> it.getState() == QueryEntry.State.EXPIRED && !it.getDormant())
+        .isPresent();
   }
 
   /** An entry as callers see it. The other methods leave large options out. */
@@ -294,6 +306,28 @@ final class Ledger {
         var _ = expire(entry);
       }
     }
+  }
+
+  /**
+   * Expires those that pass a test, among the next entries after a key. Returns the key after which
+   * to go on, or "" at the end.
+   */
+  String expirePage(String after, Predicate<QueryEntry> test) {
+    List<QueryEntry> page = new ArrayList<>();
+    long[] bytes = {0};
+    BooleanSupplier isFull = () -> page.size() == Table.PAGE_RECORDS || bytes[0] > PAGE_BYTES;
+    entries.scanFrom(
+        after + '\1',
+        (_, entry) -> {
+          bytes[0] += entry.getSerializedSize();
+          return page.add(entry) && !isFull.getAsBoolean();
+        });
+    for (QueryEntry entry : page) {
+      if (test.test(entry) && entry.getState() != QueryEntry.State.EXPIRED) {
+        var _ = expire(entry);
+      }
+    }
+    return isFull.getAsBoolean() ? page.getLast().getUser() + '\0' + page.getLast().getId() : "";
   }
 
   void expire(String user, String id) {

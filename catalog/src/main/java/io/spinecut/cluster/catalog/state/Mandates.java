@@ -46,6 +46,12 @@ final class Mandates {
     }
     switch (command.getActionCase()) {
       case REMOVE -> checkRemoval(mandate, command.getRemove());
+      case ON_PURGE ->
+          checkRemoval(
+              mandate,
+              Command.VersionName.newBuilder()
+                  .setDocument(command.getOnPurge().getDocument())
+                  .build());
       case SET_RETENTION -> {
         String name = command.getSetRetention().getDocument();
         checkUnchanged(mandate, name, documents.changedRevision(name));

@@ -17,6 +17,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
@@ -101,6 +102,16 @@ public final class RocksStore implements Store, AutoCloseable {
       return new RocksStore(Files.createDirectories(dir), false);
     } catch (RocksDBException e) {
       throw new IOException("Cannot open the catalog's store in " + dir + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Writes every table again, without the values that have been deleted or replaced. */
+  public void compact() throws IOException {
+    try (CompactRangeOptions all = new CompactRangeOptions()) {
+      all.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+      database.compactRange(database.getDefaultColumnFamily(), null, null, all);
+    } catch (RocksDBException e) {
+      throw new IOException("Cannot compact the catalog's store: " + e.getMessage(), e);
     }
   }
 

@@ -263,7 +263,10 @@ final class Uploads {
     }
     Upload upload = openAttempt(known.getId(), commit.getAttempt());
     checkMatch(upload);
-    if (!commit.getBase().isEmpty() || commit.getSharedCount() > 0) {
+    if (upload.getReplacesLatest() && commit.getSharedCount() > 0) {
+      throw SpinecutException.invalid("BAD_PLACEMENT", "A purge's rewrite shares no files.");
+    }
+    if (!commit.getBase().isEmpty() || commit.getSharedCount() > 0 || upload.getReplacesLatest()) {
       documents.checkAppend(upload.getDocument(), commit);
     }
     placements.checkDurable(commit.getPlacement());
@@ -272,7 +275,10 @@ final class Uploads {
     }
     checkJoined(upload, commit.getJoinedList());
     Upload closed = close(upload, Upload.State.COMMITTED);
-    Version version = documents.add(closed, commit);
+    Version version =
+        closed.getReplacesLatest()
+            ? documents.replaceLatest(closed, commit)
+            : documents.add(closed, commit);
     for (Command.Joined joined : commit.getJoinedList()) {
       Upload append = existing(joined.getUploadId());
       var own = version.toBuilder().setUser(append.getUser()).setInfo(joined.getInfo());
@@ -339,12 +345,24 @@ final class Uploads {
 
   /** Removes a document and aborts its open uploads. */
   List<Version> removeDocument(String name) {
-    List<StringValue> ids = open.values(name);
-    if (ids.isEmpty() && documents.latestNumber(name) == 0) {
+    if (!abortAll(name) && documents.latestNumber(name) == 0) {
       throw Refusals.noSuchDocument(name);
     }
-    ids.forEach(id -> close(existing(id.getValue()), Upload.State.ABORTED));
     return documents.removeAll(name);
+  }
+
+  /** Returns whether the document had any open upload. */
+  boolean abortAll(String name) {
+    List<StringValue> ids = open.values(name);
+    ids.forEach(id -> close(existing(id.getValue()), Upload.State.ABORTED));
+    return !ids.isEmpty();
+  }
+
+  /** A page of the open uploads of results. */
+  List<Upload> openResults(String after, Result.Builder result) {
+    return open.pageAfter(after, result, Conventions.RESULTS).stream()
+        .map(id -> existing(id.getValue()))
+        .toList();
   }
 
   /** After a restore, an open upload may in truth have committed, so it must never be aborted. */
