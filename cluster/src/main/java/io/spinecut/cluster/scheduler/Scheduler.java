@@ -336,7 +336,7 @@ public final class Scheduler {
     if (call.run.open.remove(call)) {
       call.share.openCalls--;
       call.share.worker.openCalls -= call.run.job.background ? 0 : 1;
-      if (call.reported == 0 && call.share.worker.silentNanos(now) >= now - call.sentNanos) {
+      if (call.reported == 0) {
         // It was not merely late.
         call.run.relieved -= call.relieved;
         call.run.hedged += call.relieved;
