@@ -67,6 +67,11 @@ final class Checkpoints {
     return load(upload, progress(upload), _ -> true);
   }
 
+  /** The same for an upload that has just been made, without asking the catalog. */
+  SavedWork ofNew(OpenUpload upload) {
+    return load(upload, Map.of(), _ -> true);
+  }
+
   /** The same for a range of this length, which is refused if it would be one too many. */
   SavedWork loadForRange(OpenUpload upload, long length) {
     Map<String, ByteString> parts = progress(upload);

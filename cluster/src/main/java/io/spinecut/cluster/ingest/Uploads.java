@@ -506,7 +506,10 @@ public final class Uploads {
    * @param fingerprint of the source, which several uploaders must all give alike; or 0
    */
   public UploadStatus begin(Request request, int dtdChecksum, String dtdDigest, int fingerprint) {
-    return status(stored(open(request, dtdChecksum, dtdDigest, fingerprint)));
+    Upload record = open(request, dtdChecksum, dtdDigest, fingerprint);
+    return record.getState() == Upload.State.OPEN && record.getAttempt() == 1
+        ? checkpoints.ofNew(new OpenUpload(catalog, record)).status()
+        : status(stored(record));
   }
 
   /**
@@ -575,7 +578,7 @@ public final class Uploads {
   /** For the joined sources of several appends, which has no key and no DTD. */
   Upload openBatch(Request request) {
     Duration lease = services.peers().settings().callTimeout().multipliedBy(BATCH_LEASE_TIMEOUTS);
-    return open(request, SourceDescription.newBuilder(), lease);
+    return beginInCatalog(request, describe(request, SourceDescription.newBuilder()), lease);
   }
 
   private Upload open(Request request, int dtdChecksum, String dtdDigest, int fingerprint) {
@@ -584,16 +587,13 @@ public final class Uploads {
   }
 
   private Upload open(Request request, SourceDescription.Builder source) {
-    Duration keyed = services.peers().settings().uploadLease();
-    return open(request, source, request.key().isEmpty() ? KEYLESS_LEASE : keyed);
-  }
-
-  private Upload open(Request request, SourceDescription.Builder source, Duration lease) {
     long sizeHint = request.sizeHint();
     SpinecutException unfit = null;
     try {
       // Sources that couldn't be listed have no format to judge.
-      if (request.under().isPresent() && !source.getListing().equals(Fetches.UNLISTED)) {
+      if (request.under().isPresent()
+          && !source.getListing().equals(Fetches.UNLISTED)
+          && !isSmallAndBegun(request)) {
         sizeHint = appender.admit(request);
       }
     } catch (SpinecutException e) {
@@ -604,10 +604,11 @@ public final class Uploads {
       appender.requireUpgraded();
       unfit = e;
     }
-    source.setFormat(request.format().toString()).setSizeHint(sizeHint);
-    request.under().ifPresent(source::setUnder);
-    source.setDropsRootAttributes(request.dropsRootAttributes());
-    Upload record = beginInCatalog(request, source, lease);
+    Upload record =
+        beginInCatalog(
+            request,
+            describe(request, source).setSizeHint(sizeHint),
+            request.key().isEmpty() ? KEYLESS_LEASE : services.peers().settings().uploadLease());
     OpenUpload first = new OpenUpload(catalog, record);
     Optional<String> difference = difference(first, request, source.build());
     if (difference.isPresent()) {
@@ -622,6 +623,22 @@ public final class Uploads {
     }
     services.peers().view().refresh();
     return record;
+  }
+
+  /** Its beginning was admitted, and an early refusal would spare it no long transfer. */
+  private static boolean isSmallAndBegun(Request request) {
+    return request.delivery().upload().isPresent()
+        && request.sizeHint() > 0
+        && request.sizeHint() <= AppendBatches.MOST_APPEND_BYTES;
+  }
+
+  private static SourceDescription.Builder describe(
+      Request request, SourceDescription.Builder source) {
+    request.under().ifPresent(source::setUnder);
+    return source
+        .setFormat(request.format().toString())
+        .setSizeHint(request.sizeHint())
+        .setDropsRootAttributes(request.dropsRootAttributes());
   }
 
   /** How the upload was begun, if that doesn't fit this request. */
