@@ -74,6 +74,9 @@ The census counts names, but not distinct values or paths. So the cluster draws 
 On the 15 documents of sets 3 to 7, it found the member that refers to other records in ten. It missed that of `discogs`, and no link that it found was false. With three guesses a document, 12 of 36 were read by some question, among them both joins of `certificates`.
 Third guesses and phrases never were, so there are now two, and no phrases. **These rules were set on the documents that they were counted on.**
 
+The two guesses for `certificates` take 65% and 29% of its budget, so the next copy pushes one out. We capped a guess's columns at 8% of the stored size by the sample's estimate.
+The larger then still took 58%, and three questions on other documents lost their dates, so the cap went. The smaller guess is given up first, unless the larger one's queries have a narrow copy.
+
 Keys of nested rows, such as `//citation`, aren't guessed. Nor does a guess of `/all/record` serve a query that writes `//record`. A guess is wide, so a query that is still dear on it gets a narrow copy of its own.
 
 ## Appends

@@ -123,7 +123,9 @@ public final class ProjectionBudget {
             .filter(it -> it.hasSource() && !replaced.contains(it))
             .sorted(
                 Comparator.comparing(ProjectionEntry::getAutomatic)
-                    .thenComparingDouble(it -> -saving(it, now) / (double) bytesOf(it)))
+                    .thenComparingDouble(it -> -saving(it, now) / (double) bytesOf(it))
+                    .thenComparing(it -> hasSuccessor(it, all))
+                    .thenComparingLong(it -> -bytesOf(it)))
             .toList();
     double room = budgetOf(all, percent);
     int places = MOST_AUTOMATIC;
@@ -138,6 +140,13 @@ public final class ProjectionBudget {
       }
     }
     return excess;
+  }
+
+  /** No guess is known to save anything. One stays rather if its queries have no other copy. */
+  private static boolean hasSuccessor(ProjectionEntry guess, List<ProjectionEntry> all) {
+    return all.stream()
+        .filter(it -> NextProjection.isForQueries(it) && it.hasSource())
+        .anyMatch(it -> NextProjection.definitionOf(it).isLike(NextProjection.definitionOf(guess)));
   }
 
   /** The task time that it saves, for the time that it has been there. */

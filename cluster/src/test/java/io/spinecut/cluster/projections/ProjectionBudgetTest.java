@@ -85,6 +85,11 @@ class ProjectionBudgetTest {
   void aGuessGoesFirst() {
     assertThat(excess(built("guess", 40, 999).setQueryNanos(0), built("asked", 70, 0)))
         .containsExactly("guess");
+    var small = built("small", 30, 0).setQueryNanos(0);
+    var large = built("large", 60, 0).setQueryNanos(0);
+    assertThat(excess(small, large, built("asked", 20, 0))).containsExactly("small");
+    assertThat(excess(small, large, built("narrow", 20, 0).setRows("//large[a]")))
+        .containsExactly("large");
   }
 
   @Test
