@@ -77,9 +77,13 @@ Third guesses and phrases never were, so there are now two, and no phrases. **Th
 The two guesses for `certificates` take 65% and 29% of its budget, so the next copy pushes one out. We capped a guess's columns at 8% of the stored size by the sample's estimate.
 The larger then still took 58%, and three questions on other documents lost their dates, so the cap went. The smaller guess is given up first, unless the larger one's queries have a narrow copy.
 
-Keys of nested rows, such as `//citation`, aren't guessed. Nor does a guess of `/all/record` serve a query that writes `//record`. A guess is wide, so a query that is still dear on it gets a narrow copy of its own.
+Keys of nested rows, such as `//citation`, aren't guessed. Nor does a guess of `/all/record` serve a query that writes `//record`. A guess is wide and slow to build, so a query that reads one gets a narrow copy too, and a new version gets only that.
 
-## Appends
+## New versions and appends
+
+On 30 machines, the settled hour's slowest queries were 4 of 16 `join-former-issuers` and 4 of 18 `join-compromised-keys` that read no copy. The ingest beside them had replaced `certificates`, which is the likely cause.
+Copies are now built again in the order of their queries' cost, and not in that of their last builds. That hasn't been measured.
+The benchmark sends the same text again, so keeping the copies of an equal version would hide the gap. We didn't, since real versions differ.
 
 A copy is still built anew for each version, and the source answers meanwhile. Covering only the first rows wasn't tried.
 With choosing on by default, a growing document that nobody asks about would have been copied for a week. One that is unread for an hour is now dropped when versions follow within an hour.

@@ -1,7 +1,6 @@
 package io.spinecut.cluster.projections;
 
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
-import io.spinecut.cluster.queries.ProjectionChooser;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -64,9 +63,8 @@ final class BuildQueue {
         .filter(it -> hasRoom(it, now))
         .min(
             Comparator.comparing(ProjectionEntry::getAutomatic)
-                .thenComparing(ProjectionChooser::isGuess)
-                .thenComparingLong(ProjectionEntry::getBegunAt)
-                .thenComparingLong(it -> -it.getQueryNanos()));
+                .thenComparingLong(it -> -it.getQueryNanos())
+                .thenComparingLong(ProjectionEntry::getBegunAt));
   }
 
   /** An automatic one rests again at each new version, as its build would be outdated unread. */

@@ -32,6 +32,9 @@ public final class ProjectionAdvisor {
   /** Without an exchange, many keys show as large outputs, and a join as several passes. */
   private static final long MANY_SUMMARY_BYTES = 1 << 20;
 
+  /** About how many times dearer the source is. */
+  private static final int GAIN_OF_GUESS = 10;
+
   private static final int MANY_PASSES = 3;
   private static final int MOST_WAITING = 256;
   private static final Duration CONSIDERED = Duration.ofMinutes(1);
@@ -73,12 +76,12 @@ public final class ProjectionAdvisor {
 
   private boolean isDear(UnservedQuery run) {
     long leastNanos = settings.leastTaskTime().toNanos();
-    if (run.taskNanos() < leastNanos) {
+    if (nanosOnSource(run) < leastNanos) {
       return false;
     }
     long bytes = VersionInfo.of(run.version()).sourceBytes();
     return bytes >= settings.leastBytes()
-        && (leastNanos == 0 || isDear(run, (double) run.taskNanos() / (double) bytes));
+        && (leastNanos == 0 || isDear(run, (double) nanosOnSource(run) / (double) bytes));
   }
 
   /** A scan has to be slow twice in a row, since the first may have met cold code or disks. */
@@ -89,6 +92,11 @@ public final class ProjectionAdvisor {
     boolean isSlow = nanosAByte >= SLOW_NANOS_A_BYTE;
     var form = new Form(run.version().getUploadId(), run.query().formHash());
     return Boolean.TRUE.equals(wereSlow.asMap().put(form, isSlow)) && isSlow;
+  }
+
+  /** A query that has read a guess gets a narrow copy too, which a new version has sooner. */
+  private static long nanosOnSource(UnservedQuery run) {
+    return run.taskNanos() * (run.readGuess() ? GAIN_OF_GUESS : 1);
   }
 
   private static boolean movedRows(UnservedQuery run) {
@@ -132,7 +140,7 @@ public final class ProjectionAdvisor {
     if (new NextProjection(known, tried, now).among(wanted).orElse(null)
         instanceof NextProjection.Choice(Definition definition, List<ProjectionEntry> replaced)) {
       long nanos =
-          Math.max(1, run.taskNanos())
+          Math.max(1, nanosOnSource(run))
               + replaced.stream().mapToLong(it -> it.getQueryNanos()).sum();
       if (!replaced.isEmpty() || budget.admits(known, nanos, now)) {
         var _ =

@@ -3,6 +3,7 @@ package io.spinecut.cluster.projections;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.cluster.storage.VersionInfo;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,15 +72,20 @@ public final class ProjectionBudget {
   }
 
   /**
-   * The automatic ones that a wider one stands for. One that was begun stays till that is ready.
+   * The automatic ones that a wider one stands for. One that was begun stays till that is ready. A
+   * guess that has a successor is not built again.
    */
   static List<ProjectionEntry> replaced(List<ProjectionEntry> all) {
     List<ProjectionEntry> automatic =
         all.stream()
             .filter(it -> NextProjection.isForQueries(it) && it.getShelvedUntil() == 0)
             .toList();
-    return automatic.stream()
-        .filter(it -> automatic.stream().anyMatch(wider -> replaces(wider, it)))
+    return all.stream()
+        .filter(it ->
+            ProjectionChooser.isGuess(it)
+                ? ProjectionState.of(it) == ProjectionState.PENDING && hasSuccessor(it, all)
+                : automatic.contains(it)
+                    && automatic.stream().anyMatch(wider -> replaces(wider, it)))
         .toList();
   }
 

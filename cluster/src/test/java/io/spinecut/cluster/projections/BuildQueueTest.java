@@ -30,6 +30,8 @@ class BuildQueueTest {
   void aFarDearerQueryIsNotKeptWaitingAndAGuessComesLast() {
     ProjectionEntry again = forQueryOf(1).toBuilder().setBegunAt(1).build();
     assertThat(queue.next(List.of(first, again), 0)).contains(again);
+    ProjectionEntry dearer = forQueryOf(2).toBuilder().setBegunAt(2).build();
+    assertThat(queue.next(List.of(again, dearer), 0)).contains(dearer);
     List.of(8L, 9L, 10L).forEach(it -> queue.begin(forQueryOf(it), 0));
     assertThat(queue.next(List.of(forQueryOf(20)), 0)).isEmpty();
     assertThat(queue.next(List.of(forQueryOf(21)), 0)).isPresent();

@@ -93,6 +93,16 @@ class ProjectionBudgetTest {
   }
 
   @Test
+  void aGuessThatHasASuccessorIsNotBuiltForANewVersion() {
+    var guess = built("p", 9, 0).setQueryNanos(0).setSourceVersion(1).setLatestVersion(1);
+    ProjectionEntry narrow = built("narrow", 1, 0).setRows("//p[a]").build();
+    assertThat(ProjectionBudget.replaced(List.of(guess.build(), narrow))).isEmpty();
+    ProjectionEntry outdated = guess.setLatestVersion(2).build();
+    assertThat(ProjectionBudget.replaced(List.of(outdated))).isEmpty();
+    assertThat(ProjectionBudget.replaced(List.of(outdated, narrow))).containsExactly(outdated);
+  }
+
+  @Test
   void aUsersOwnCountsButStays() {
     assertThat(excess(built("busy", 10, 999), built("own", 150, 0).setAutomatic(false)))
         .containsExactly("busy");
