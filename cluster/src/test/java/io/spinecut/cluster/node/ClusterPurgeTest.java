@@ -65,6 +65,9 @@ class ClusterPurgeTest {
     user.send("PUT", "/v1/documents/other?format=jsonl", "{\"id\":-1}").expect(201);
     ApiUser reader = cluster.newUser("c1", "reader", "read");
     plantCopies(reader);
+    // This has each voter write its records into a snapshot's tables.
+    user.ingest("bystander", "<r/>");
+    assertThat(purge("bystander")).isEmpty();
     var erasure = Map.of("query", "delete node /json/_[id = -1]");
     user.post("/v1/documents/people/update?wait=60000", erasure).expect(201);
     String added = rows(ROWS, ROWS + 10);
@@ -74,7 +77,7 @@ class ClusterPurgeTest {
     assertThat(user.query("check", "people", "count(//who[. = '" + ADDRESS + "'])").answer())
         .isEqualTo("0");
     List<String> found = SEARCH.in(cluster.dir);
-    for (String kind : List.of("/chunk-", "/manifest-", "/rows-", "/log_")) {
+    for (String kind : List.of("/chunk-", "/manifest-", "/rows-", "/log_", ".sst")) {
       assertThat(found).anyMatch(it -> it.contains(kind));
     }
     String worker =
