@@ -152,6 +152,24 @@ abstract class BackupCases {
   }
 
   @Test
+  void theIdsOfRemovedVersionsStoreNothingAfterARestore() throws IOException {
+    StorageRig lost = cluster(3);
+    ingest(lost, upload("log", records(0, 10)));
+    Upload latest = upload("log", records(10, 10)).appending().withId("night-1");
+    Upload erased = upload("erased", records(0, 10)).withId("night-1");
+    lost.catalog.removeVersion("log", ingest(lost, latest).version());
+    ingest(lost, erased);
+    lost.catalog.removeDocument("erased");
+    backups(lost).take(null);
+
+    StorageRig fresh = cluster(3);
+    backups(fresh).restore(null);
+    assertRefused("UPLOAD_CLOSED", "removed", () -> ingest(fresh, latest));
+    assertRefused("UPLOAD_CLOSED", "removed", () -> ingest(fresh, erased));
+    assertThat(contents(fresh)).containsOnlyKeys("log 1");
+  }
+
+  @Test
   void onlyWhatIsNewIsCopiedAndOnlyWhatNoBackupNeedsIsDropped() throws IOException {
     StorageRig rig = cluster(3);
     ingest(rig, upload("gone", records(0, 100)));

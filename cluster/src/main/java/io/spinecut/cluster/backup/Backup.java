@@ -53,9 +53,7 @@ record Backup(Peers peers, Manifests manifests, Repository repository, Job job, 
       Layout layout, NavigableMap<String, Long> whole, String tag, AtomicLong copied) {
     String id = Layout.nextId(whole, Instant.now(), tag);
     try (var snapshot = new Snapshot(peers, manifests)) {
-      BackupIndex index =
-          whileStored(() -> BackupIndex.newBuilder().setId(id).addAllDocuments(snapshot.take()))
-              .build();
+      BackupIndex index = whileStored(snapshot::take).setId(id).build();
       if (index.getDocumentsCount() == 0 && !whole.isEmpty()) {
         throw new SpinecutException(
             SpinecutException.Kind.CONFLICT,

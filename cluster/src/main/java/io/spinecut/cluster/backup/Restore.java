@@ -32,9 +32,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -82,9 +84,12 @@ final class Restore {
     requireEmpty(index);
     return run(
         documents,
-        index.getId(),
+        segment -> index.getId() + segment.getUpload(),
         () -> {
           requireEmpty(index);
+          peers
+              .concurrency()
+              .map(index.getRemovedList(), SEGMENTS_AT_ONCE, it -> commitKeys(index, it));
           peers.concurrency().map(documents, SEGMENTS_AT_ONCE, it -> commitAll(index, it));
           return Backups.Summary.of(index.getId(), documents, copiedBytes(documents), List.of());
         });
@@ -92,6 +97,13 @@ final class Restore {
 
   /** One document's latest version, as its next. {@code request} makes one version at most. */
   Backups.Summary document(BackupIndex index, String name, String request, String user) {
+    // The newest backup may be another by now, so the version's key is the request's alone.
+    Optional<Upload> done =
+        catalog.uploadOfKey(USER, name, key(request)).filter(Upload::hasVersion);
+    if (done.isPresent()) {
+      return new Backups.Summary(
+          index.getId(), 1, 1, 0, 0, List.of(), done.map(Upload::getVersion));
+    }
     List<SavedSegment> all =
         index.getDocumentsList().stream()
             .filter(it -> it.getName().equals(name))
@@ -111,7 +123,7 @@ final class Restore {
     List<SavedDocument> one = List.of(wanted.addSegments(latest.toBuilder().setUser(user)).build());
     return run(
         one,
-        request,
+        segment -> segment.getListed() ? request : request + segment.getUpload(),
         () -> {
           var command = Command.Restore.newBuilder().setDocument(name).build();
           Version made = commit(command, one.getFirst().getSegmentsList());
@@ -144,7 +156,9 @@ final class Restore {
   }
 
   private Backups.Summary run(
-      List<SavedDocument> documents, String attempts, Supplier<Backups.Summary> commit) {
+      List<SavedDocument> documents,
+      Function<SavedSegment, String> attempts,
+      Supplier<Backups.Summary> commit) {
     requireReadable(documents);
     List<Layout.Entry> entries = Layout.entries(documents);
     new Layout(repository).requirePresent(entries);
@@ -159,7 +173,7 @@ final class Restore {
             .map(
                 document.getSegmentsList(),
                 SEGMENTS_AT_ONCE,
-                it -> begin(document.getName(), it, attempts));
+                it -> begin(document.getName(), it, key(attempts.apply(it))));
       }
       peers.concurrency().map(segments, SEGMENTS_AT_ONCE, this::copy);
       job.begin("committing", 0);
@@ -183,10 +197,8 @@ final class Restore {
   }
 
   /** An upload's description is its number of groups, which must outlast a change of workers. */
-  private Upload begin(String document, SavedSegment segment, String attempts) {
+  private Upload begin(String document, SavedSegment segment, String key) {
     job.requireWanted();
-    String key =
-        "r" + peers.view().position().epoch() + "-" + Tokens.hash(attempts + segment.getUpload());
     String groups = Integer.toString(writer.groupsFor(segment.getChunksCount()));
     Upload upload =
         catalog
@@ -202,6 +214,10 @@ final class Restore {
                     peers.settings().uploadLease()));
     uploads.put(segment.getUpload(), upload);
     return upload;
+  }
+
+  private String key(String work) {
+    return "r" + peers.view().position().epoch() + "-" + Tokens.hash(work);
   }
 
   private Upload uploadOf(String saved) {
@@ -261,8 +277,7 @@ final class Restore {
         Layout.entries(documents).stream().filter(it -> copies.containsKey(it.upload())).toList());
   }
 
-  /** The keys go first, so that no ID stores again what a restored version has. */
-  private SavedDocument commitAll(BackupIndex index, SavedDocument document) {
+  private SavedDocument commitKeys(BackupIndex index, SavedDocument document) {
     Command.Restore command = command(index, document);
     for (List<ByteString> keys : Lists.partition(document.getKeysList(), KEYS_AT_ONCE)) {
       job.requireWanted();
@@ -270,6 +285,12 @@ final class Restore {
       keys.forEach(it -> some.addKeys(parse(UsedKey.parser(), it)));
       var _ = catalog.restore(some.build());
     }
+    return document;
+  }
+
+  /** The keys go first, so that no ID stores again what a restored version has. */
+  private SavedDocument commitAll(BackupIndex index, SavedDocument document) {
+    Command.Restore command = command(index, commitKeys(index, document));
     Map<String, SavedSegment> byUpload =
         document.getSegmentsList().stream().collect(toMap(SavedSegment::getUpload, it -> it));
     Set<String> taken = new HashSet<>();

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.backup.proto.BackupIndex;
 import io.spinecut.cluster.backup.proto.SavedDocument;
 import io.spinecut.cluster.backup.proto.SavedSegment;
 import io.spinecut.cluster.catalog.Catalog;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
@@ -65,7 +68,7 @@ final class Snapshot implements AutoCloseable {
   }
 
   /** Chooses the moment, and describes what there is. */
-  List<SavedDocument> take() {
+  BackupIndex.Builder take() {
     List<Version> latest = holdLatest();
     held.addAll(latest);
     List<List<Version>> versions = peers.concurrency().map(latest, WIDTH, this::holdUpTo);
@@ -76,25 +79,39 @@ final class Snapshot implements AutoCloseable {
             .filter(it -> !it.getUpload().getUser().equals(Restore.USER))
             .collect(groupingBy(it -> it.getUpload().getDocument()));
     peers.view().refresh();
-    return peers
-        .concurrency()
-        .map(
-            versions,
-            WIDTH,
-            all -> {
-              Version last = all.getLast();
-              String name = last.getDocument();
-              var document =
-                  SavedDocument.newBuilder()
-                      .setName(name)
-                      .setKeepVersions(retentions.getOrDefault(name, 0))
-                      .addAllSegments(segments(all));
-              keys.getOrDefault(name, List.of()).stream()
-                  .filter(it -> it.getUpload().getVersion().getNumber() <= last.getNumber())
-                  .forEach(it -> document.addKeys(it.toByteString()));
-              askedFor(name).forEach(it -> document.addProjections(it.toByteString()));
-              return document.build();
-            });
+    List<SavedDocument> documents =
+        peers
+            .concurrency()
+            .map(
+                versions,
+                WIDTH,
+                all -> {
+                  Version last = all.getLast();
+                  String name = last.getDocument();
+                  var document =
+                      SavedDocument.newBuilder()
+                          .setName(name)
+                          .setKeepVersions(retentions.getOrDefault(name, 0))
+                          .addAllSegments(segments(all));
+                  keys.getOrDefault(name, List.of()).stream()
+                      .filter(it ->
+                          it.getWithdrawn()
+                              || it.getUpload().getVersion().getNumber() <= last.getNumber())
+                      .forEach(it -> document.addKeys(it.toByteString()));
+                  askedFor(name).forEach(it -> document.addProjections(it.toByteString()));
+                  return document.build();
+                });
+    var index = BackupIndex.newBuilder().addAllDocuments(documents);
+    Map<String, List<UsedKey>> others = new TreeMap<>(keys);
+    documents.forEach(it -> others.remove(it.getName()));
+    others.forEach((name, all) -> {
+      List<ByteString> withdrawn =
+          all.stream().filter(UsedKey::getWithdrawn).map(UsedKey::toByteString).toList();
+      if (!withdrawn.isEmpty()) {
+        index.addRemovedBuilder().setName(name).addAllKeys(withdrawn);
+      }
+    });
+    return index;
   }
 
   private List<Version> holdLatest() {

@@ -62,6 +62,23 @@ class ClusterBackupTest {
     }
   }
 
+  @Test
+  void aRepeatedRestoreMakesNoSecondVersionFromANewerBackup(@TempDir Path dir) {
+    try (var cluster = new TestCluster(dir)) {
+      ApiUser admin = upgraded(cluster);
+      admin.ingest("doc", "<r><a/></r>");
+      run(admin, "/v1/backups");
+      JsonNode made = run(admin, "/v1/documents/doc/restore", "once").path("restored");
+      admin.send("POST", "/v1/documents/doc/append", "<r><a/></r>").expect(201);
+      run(admin, "/v1/backups");
+      admin.send("POST", "/v1/documents/doc/append", "<r><a/></r>").expect(201);
+
+      JsonNode again = run(cluster.admin("q1"), "/v1/documents/doc/restore", "once");
+      assertThat(again.at("/restored/version")).isEqualTo(made.path("version"));
+      assertThat(admin.query("all", "doc", "count(//a)").answer()).isEqualTo("3");
+    }
+  }
+
   private static boolean isChunk(Path file) {
     return file.getFileName().toString().startsWith("chunk");
   }
@@ -73,7 +90,10 @@ class ClusterBackupTest {
   }
 
   private JsonNode run(ApiUser user, String route) {
-    String key = UUID.randomUUID().toString();
+    return run(user, route, UUID.randomUUID().toString());
+  }
+
+  private JsonNode run(ApiUser user, String route, String key) {
     Map<String, Object> answers = new HashMap<>();
     while (true) {
       JsonNode body = ApiUser.MAPPER.valueToTree(Map.of("target", "client", "answers", answers));
