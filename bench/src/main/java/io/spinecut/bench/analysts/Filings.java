@@ -31,9 +31,8 @@ record Filings(long size) implements Dump<Filings.Company> {
 
   record Company(long cik, String name, String country, Map<String, Concept> facts) {
     Stream<Figure> inDollars(String concept) {
-      return facts.get(concept) instanceof Concept found
-          ? found.units.getOrDefault("USD", List.of()).stream()
-          : Stream.empty();
+      return Stream.ofNullable(facts.get(concept))
+          .flatMap(found -> found.units.getOrDefault("USD", List.of()).stream());
     }
 
     Stream<Figure> figures() {
