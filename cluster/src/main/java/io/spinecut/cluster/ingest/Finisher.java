@@ -1,7 +1,6 @@
 package io.spinecut.cluster.ingest;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Int64Value;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
@@ -42,7 +41,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
@@ -71,7 +69,7 @@ final class Finisher {
   private final String sourceDigest;
   private final Optional<Origin> origin;
   private final Concurrency concurrency;
-  private final AtomicLong heartbeatNanos;
+  private final Runnable heartbeat;
   private final List<Pile> piles = new ArrayList<>();
   private final List<Integer> chunkGroups = new ArrayList<>();
 
@@ -142,7 +140,7 @@ final class Finisher {
     this.sourceDigest = sourceDigest;
     this.origin = origin;
     this.concurrency = services.peers().concurrency();
-    this.heartbeatNanos = new AtomicLong(concurrency.nanoTime());
+    this.heartbeat = upload.heartbeat(services.peers());
   }
 
   /** Throws the source's first error if it has one. */
@@ -337,20 +335,9 @@ final class Finisher {
         .build();
   }
 
-  /** Renews the lease, shows waiting uploaders that work goes on, and notices an abort. */
+  /** See {@link OpenUpload#heartbeat}. */
   void heartbeat() {
-    long now = concurrency.nanoTime();
-    long last = heartbeatNanos.get();
-    long interval = services.peers().settings().checkpointInterval().toNanos();
-    if (now - last >= interval && heartbeatNanos.compareAndSet(last, now)) {
-      try {
-        upload.saveProgress("sealing", Int64Value.of(now));
-      } catch (SpinecutException e) {
-        if (!e.retryable()) {
-          throw e;
-        }
-      }
-    }
+    heartbeat.run();
   }
 
   private Version commit(VersionInfo info, Optional<VersionFiles> shared) {
