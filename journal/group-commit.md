@@ -34,3 +34,10 @@ A batch has an upload of its own. Its commit names the appends' uploads, and is 
 ## What failed
 
 The storage simulation found that a batch whose coordinator died kept its drafts for the ten minutes of an upload without a key. Its lease is now twelve call timeouts.
+
+## What is left
+
+The target is missed by half, and queries aren't as fast as without appends. A query on another document slowed as much as one on the growing one, from 9 ms to 49 to 66. So the cause is shared, and the catalog's log is the likely one: a batch waits for eight entries in turn, and a writer waited for seven and two syncs of the audit log.
+Three cores gave 48 a second, so 32 can hardly have been short of CPU. My guess is that all ten nodes' syncs queue on the one disk. It is untested: run the benchmark on a disk for each node, or in memory.
+
+After these runs, three of the writer's entries and one of the batch's were removed. That wasn't timed. Next would be to keep the turn from one batch to the next, and to let a client begin and send a small append in one request.

@@ -11,3 +11,5 @@
 **Not chosen.** One catalog command for many placements would save entries, but the manifest's read would still be one a placement, and it needs a new command in the log.
 
 **Test.** `ManyVersionsTest`.
+
+**Measured.** Beside 2,000 versions, on three busy cores, copying began after 11 s, which is about what 20 versions take. 100,000 weren't run. The survey and the plan still visit every placement first.
