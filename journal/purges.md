@@ -37,3 +37,5 @@ Both were found by reading, not by the search of the files.
 
 `ClusterPurgeTest` plants a value in all of the above, and searches every file: its bytes, the nodes of chunks, the records of RocksDB's tables, and Zstandard frames. A worker and a voter are down during the purge.
 On five voters in their own processes, the leader and another were killed during the rewrite of a million records. The command went on elsewhere and named both, and only their logs had the value. It was gone 15 s after their restart.
+
+With the store's compaction switched off, and the manifest corrected as in an update, that test still passed. Probably the empty entries cause enough snapshots for RocksDB to compact so small a store by itself, and the planted key is on no rim. `StoreCompactionTest` shows that the compaction is needed. No test shows that of the fresh manifest.
