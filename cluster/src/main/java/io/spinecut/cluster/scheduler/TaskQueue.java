@@ -56,6 +56,12 @@ final class TaskQueue<C> {
   /** A new call gets this much at once. Its first task runs on cold caches, and says little. */
   private static final long TRIAL_NANOS = 2_000_000;
 
+  /** With so many for each thread, one slow task makes a call seem far heavier than it is. */
+  private static final int MANY_TASKS = 32;
+
+  /** Such a call gets a second task at once too, unless the first takes this long. */
+  private static final long FIRST_TASK_NANOS = 8_000_000;
+
   /** A turn of the oldest call makes up for this many times as much of others'. */
   private static final int WEIGHT_OF_OLDEST = 4;
 
@@ -91,6 +97,7 @@ final class TaskQueue<C> {
     private long spentNanos;
     private long runningNanos;
     private long firstTaskNanos;
+    private long quickestNanos = Long.MAX_VALUE;
     private int reading;
     private long readingSinceNanos;
     private long readNanos;
@@ -155,6 +162,22 @@ final class TaskQueue<C> {
 
     private boolean isLong() {
       return taskNanos() >= LONG_TASK_NANOS;
+    }
+
+    /**
+     * A pause makes tasks seem slow, so the quickest turn counts until that proves wrong. Tasks
+     * also differ by themselves, so it must leave a margin.
+     */
+    private boolean isLight(int threads) {
+      long had = spentNanos + runningNanos;
+      long allowed = LIGHT_WORK_NANOS * threads;
+      if (had < TRIAL_NANOS || taskNanos() * tasks <= allowed) {
+        return true;
+      }
+      return tasks >= MANY_TASKS * threads
+          && (ended < 2
+              ? had < FIRST_TASK_NANOS
+              : had <= allowed && quickestNanos <= allowed / 3 / tasks);
     }
 
     /** The first task also prepares the plan, so it counts only until another has ended. */
@@ -450,6 +473,7 @@ final class TaskQueue<C> {
     if (entry.ended == 0) {
       entry.firstTaskNanos = turn.ranNanos;
     }
+    entry.quickestNanos = Math.min(entry.quickestNanos, turn.ranNanos / done);
     entry.ended += done;
     entry.spentNanos += turn.ranNanos;
     entry.runningNanos -= turn.ranNanos;
@@ -493,7 +517,6 @@ final class TaskQueue<C> {
     if (each * (entry.tasks - entry.ended) <= LITTLE_WORK_NANOS) {
       return Double.NEGATIVE_INFINITY;
     }
-    boolean isLight = had < TRIAL_NANOS || each * entry.tasks <= LIGHT_WORK_NANOS;
-    return isLight ? rank - LIGHT_LEAD_NANOS : rank;
+    return entry.isLight(threads) ? rank - LIGHT_LEAD_NANOS : rank;
   }
 }

@@ -42,6 +42,17 @@ class TaskQueueTest {
   }
 
   @Test
+  void aLightCallKeepsItsLeadThoughItMeetsPauses() {
+    add("heavy", 16);
+    run("heavy", 10 * MILLIS);
+    add("light", 60);
+    for (int task = 0; task < 60; task++) {
+      run("light", task == 0 || task == 2 ? 5 * MILLIS : MILLIS / 10);
+    }
+    run("heavy", 10 * MILLIS);
+  }
+
+  @Test
   void aSecondLongTaskDoesNotShutOutALightCall() {
     for (String call : new String[] {"long", "longer", "light"}) {
       add(call, 2);
