@@ -66,7 +66,18 @@ Stored size is 1.00 to 1.11 times the release's on those and twelve more of the 
 
 Writing a list takes 7 to 11 ns a byte of text, where it took 0.8. Over half is numbering the terms. An ingest on one thread, with no network and no copies, takes 1.1 to 1.9 times the CPU.
 
-ACK
+| Ingest into a warm cluster on one host, s | Before | With the index |
+|---|---|---|
+| 1 GB of `posts`, 8 cores of a quiet VM, builds in turn; second and third ingests | 9.3, 8.5; 9.5, 7.9; one run timed out | 10.2, 12.7; 8.5, 7.7; 9.5, 7.7 |
+| 256 MB of `reviews`, 4 cores at a load of 100 to 130; the release first | 5.6, 5.6, 5.7 | 8.1, 8.3, 8.5 |
+| the same, the release second | 6.2, 8.0 | 11.8, 8.4, 9.1 |
+
+So the limit of 1.25 was met on the quiet VM, and **missed, at about 1.4, on starved cores.** The index is built during the ingest all the same, since building it afterwards means writing every chunk again.
+
+**Rare words gained nothing.** The searches of `bench matrix`, for words of rank 300 to 30,000, took 34.5, 34.6 and 36.8 ms a GB on the quiet VM, against 32.2 and 32.5 before. The filter had served those. That was before the vocabulary's filter was improved.
+
+**A cold search misses its target of 3%.** From 64 MB of `posts`, `bench cold` needs 1.8 MB where it needed 8.3, or 5.0 in whole pages for 18.7. But it reads 23 MB, for 29.
+We think that `Footprint` takes the scattered blocks which the filter lets through as a reason to read the whole column. On `comments` it reads 8.1 MB for 9.4.
 
 ## What failed
 
@@ -77,5 +88,6 @@ ACK
 
 - A search that finds nothing now reads a vocabulary as well as the filter, and is about twice as dear.
 - Words of under four bytes read all the text of a list whose index is partial. Phrases and patterns with spaces cost what they did, since common words leave many candidates.
+- Searches in any case stay dear beyond ASCII. On Cyrillic, in one short run of `bench text` on starved cores, a word took 53 ms a GB, 1,190 after `lower-case`, and 11,700 as one of two in a pattern, whose spellings are too many.
 - Revisions of a page pack to 2%, which leaves no room for an index. Chinese, Japanese and Thai keep the filter alone.
 - A test that needs all of a coded list's text is dearer than it was with LZ4, by an amount that we have not measured warm.
