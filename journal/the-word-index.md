@@ -70,7 +70,7 @@ Writing a list takes 7 to 11 ns a byte of text, where it took 0.8. Over half is 
 |---|---|---|
 | 1 GB of `posts`, 8 cores of a quiet VM, builds in turn; second and third ingests | 9.3, 8.5; 9.5, 7.9; one run timed out | 10.2, 12.7; 8.5, 7.7; 9.5, 7.7 |
 | 256 MB of `reviews`, 4 cores at a load of 100 to 130; the release first | 5.6, 5.6, 5.7 | 8.1, 8.3, 8.5 |
-| the same, the release second | 6.2, 8.0 | 11.8, 8.4, 9.1 |
+| the same, the release second | 6.2, 8.0, 6.2 | 11.8, 8.4, 9.1 |
 
 So the limit of 1.25 was met on the quiet VM, and **missed, at about 1.4, on starved cores.** The index is built during the ingest all the same, since building it afterwards means writing every chunk again.
 
