@@ -43,6 +43,11 @@ public record Affixes(
     return new Affixes(prefixes, suffixes, words, halves);
   }
 
+  /** Whether just the values pass that end with its only word. */
+  public boolean isOneSuffix() {
+    return prefixes.isEmpty() && infixes.isEmpty() && words.size() == 1 && suffixes.equals(words);
+  }
+
   @Override
   public boolean test(Slice text) {
     for (Needle prefix : prefixes) {

@@ -1,7 +1,9 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Cancellation;
+import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
@@ -33,6 +35,37 @@ final class ParsedNumbers implements StringSink {
     ParsedNumbers parsed = new ParsedNumbers(scratch, rows);
     texts.list(rows, parsed);
     return parsed.isWide ? null : parsed.atOneScale(scratch);
+  }
+
+  /** The same for strings with no more codes than the tile has rows. Each is read once. */
+  static @Nullable Numbers byCode(Scratch scratch, Coded coded, long[] rows) {
+    Selection chosen = scratch.exactly(rows);
+    int[] codes = coded.codes();
+    long[] used = scratch.emptyMask();
+    for (int at = 0; at < chosen.count(); at++) {
+      Bits.set(used, codes[at]);
+    }
+    ParsedNumbers parsed = new ParsedNumbers(scratch, used);
+    coded.entries().accept(used, parsed);
+    if (parsed.isWide || !(parsed.atOneScale(scratch) instanceof Narrow entries)) {
+      return null;
+    }
+    long[] valid = chosen.mask();
+    if (!scratch.isSame(entries.valid, used)) {
+      long[] places = scratch.emptyMask();
+      for (int at = 0; at < chosen.count(); at++) {
+        places[at >>> 6] |= (entries.valid[codes[at] >>> 6] >>> codes[at] & 1) << at;
+      }
+      valid = chosen.unpack(places);
+    }
+    Integers values = Integers.of(scratch, parsed.values, coded.bound());
+    return Narrow.packed(
+        scratch,
+        valid,
+        chosen,
+        values.take(codes, chosen.count(), scratch),
+        entries.scale(),
+        entries.bound());
   }
 
   @Override

@@ -236,9 +236,12 @@ public abstract class Texts {
   /** The numbers that the strings of these rows spell. */
   public Numbers numbers(long[] rows) {
     if (!isConstant() && !scratch.isEmpty(rows)) {
-      Representatives few = representatives(rows);
-      if (ParsedNumbers.of(this, few == null ? rows : few.mask()) instanceof Numbers parsed) {
-        return few == null ? parsed : few.spread(parsed);
+      Numbers parsed =
+          coded(rows) instanceof Coded coded && coded.bound() <= scratch.rows()
+              ? ParsedNumbers.byCode(scratch, coded, rows)
+              : ParsedNumbers.of(this, rows);
+      if (parsed != null) {
+        return parsed;
       }
     }
     return parse(Numeral::parse, rows);

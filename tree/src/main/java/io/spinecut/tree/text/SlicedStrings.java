@@ -1,5 +1,6 @@
 package io.spinecut.tree.text;
 
+import io.spinecut.tree.Affixes;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
@@ -169,11 +170,17 @@ final class SlicedStrings extends BlockedStrings {
       int exceptions = readStarts(block, codes, starts);
       int[] found = scratch.temporary.ints(count(block));
       int first = first(block);
-      int count =
-          test instanceof TextRange range
-              ? findStarts(range, places, starts, block, found)
-              : findStrings(places, starts, count(block), found);
-      if (pattern.isExact() && (test.isOnlyWords() || isOnlyItsStart())) {
+      int count;
+      if (test instanceof TextRange range) {
+        int most = range.isOneString() ? range.sharedBytes() : Integer.MAX_VALUE;
+        count = findAnchored(range.sharedBytes(), most, 0, places, starts, block, found);
+      } else if (isSuffix()) {
+        int length = pattern.word().bytes().length;
+        count = findAnchored(length, Integer.MAX_VALUE, -1, places, starts, block, found);
+      } else {
+        count = findStrings(places, starts, count(block), found);
+      }
+      if (pattern.isExact() && (test.isOnlyWords() || isOnlyItsStart() || isSuffix())) {
         for (int i = 0; i < count; i++) {
           int index = first + found[i];
           passing[index >>> 6] |= chosen[index >>> 6] & 1L << index;
@@ -200,18 +207,25 @@ final class SlicedStrings extends BlockedStrings {
       return test instanceof TextRange range && (range.isOneString() || range.isPrefix());
     }
 
-    /** Lists the chosen strings that start at a place, and have a length that the range allows. */
-    private int findStarts(TextRange range, long[] places, int[] starts, int block, int[] into) {
-      int least = range.sharedBytes();
-      int most = range.isOneString() ? least : Integer.MAX_VALUE;
+    private boolean isSuffix() {
+      return test instanceof Affixes affixes && affixes.isOneSuffix();
+    }
+
+    /**
+     * Lists the chosen strings of a length in a range that have the word's place at their start.
+     *
+     * @param atEnd -1 if the place must be the least length before their end instead, or else 0
+     */
+    private int findAnchored(
+        int least, int most, int atEnd, long[] places, int[] starts, int block, int[] into) {
       int first = first(block);
       int end = first(block + 1);
       int count = 0;
       for (int from = first; from < end; from = (from | 63) + 1) {
         for (long left = chosenFrom(chosen, from, end); left != 0; left &= left - 1) {
           int string = from - first + Long.numberOfTrailingZeros(left);
-          int start = starts[string];
-          int length = starts[string + 1] - start;
+          int length = starts[string + 1] - starts[string];
+          int start = starts[string] + (Math.max(0, length - least) & atEnd);
           into[count] = string;
           count += (int) (places[start >>> 6] >>> start) & ~(length - least | most - length) >>> 31;
         }

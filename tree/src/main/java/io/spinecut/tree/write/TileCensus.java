@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the nodes and values of tiles in a census, whether they are folded or not. */
 final class TileCensus {
+  /** Names that a tile has so often are listed first, so that rare keys don't crowd them out. */
+  private static final int[] COMMON = {64, 16, 4};
+
   private final CodedRows tile;
   private final ColumnEncoder column;
   private Census census = new Census();
@@ -31,9 +34,16 @@ final class TileCensus {
     for (int code = tile.rowLabels; code < tile.firstAttribute; code++) {
       var _ = tallyOf(tile.ids[code], /* isField= */ true);
     }
+    for (int least : COMMON) {
+      for (int code = 0; code < tile.labels; code++) {
+        if (count(code) >= least) {
+          var _ = tallyOf(tile.ids[code]);
+        }
+      }
+    }
     for (int code = 0; code < tile.labels; code++) {
       Tally tally = tallyOf(tile.ids[code]);
-      tally.count += code < tile.firstAttribute ? tile.rowCount(code) : tile.cellCounts[code];
+      tally.count += count(code);
       tally.hasChildRows |= tile.isParent(code);
       // A string that has rows below it is no value of a column.
       if (tile.isParent(code)
@@ -42,6 +52,10 @@ final class TileCensus {
         tally.forms = StringForms.ANY;
       }
     }
+  }
+
+  private int count(int code) {
+    return code < tile.firstAttribute ? tile.rowCount(code) : tile.cellCounts[code];
   }
 
   /** Counts the loaded column, of one kind and name. An element's value is a text node too. */

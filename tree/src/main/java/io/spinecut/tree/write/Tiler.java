@@ -28,7 +28,8 @@ import java.util.function.Function;
  * one at a time as their levels close.
  *
  * <p>A cut leaves out the leaves at both ends of the forest. They are likely to be fields, which
- * can only be folded in their parent's tile.
+ * can only be folded in their parent's tile. It leaves out small trees beside a large one too, so
+ * that a path to a record's nested members seldom crosses into another tile.
  *
  * <p>Few tokens cause any of that. So {@link #review} works out a weight and a level within which
  * nothing can happen, and reserves room up to there. A token only compares itself with those two.
@@ -37,8 +38,11 @@ final class Tiler {
   /** The buffer spills when it weighs a tile and this many of the lightest. */
   private static final int SPILL_TILES = 2;
 
-  /** The most leaves at each end of a forest that a cut leaves with their parent. */
-  private static final int MOST_KEPT_LEAVES = 512;
+  /** The most rows at each end of a forest that a cut leaves with their parent. */
+  private static final int MOST_KEPT_ROWS = 512;
+
+  /** A tree of no more rows, beside a larger one, is taken for a member of its parent. */
+  private static final int SMALL_TREE = 256;
 
   private static final int SAMPLE_ROWS = 4096;
 
@@ -380,39 +384,64 @@ final class Tiler {
     }
   }
 
-  /** Replaces a forest by a hole, but for a few leaves at its ends. */
+  /** Replaces a forest by a hole, but for a few members at its ends. */
   private void cut(int forest, int joined) {
-    int start = afterLeadingLeaves(forest);
-    int end = beforeTrailingLeaves(start);
+    int start = afterLeadingMembers(forest);
+    int end = beforeTrailingMembers(start);
     spare.append(rows, end, rows.count, 0);
     cut(start, Math.clamp(joined, start, end), end);
     rows.append(spare, 0, spare.count, 0);
     spare.truncate(0);
   }
 
-  /** The first row of a forest that is no leaf, or its first if that is far. */
-  private int afterLeadingLeaves(int forest) {
-    for (int row = forest; row < rows.count && areFew(forest, row); row++) {
-      boolean hasChild = row + 1 < rows.count && rows.depths[row + 1] > rows.depth;
-      if (hasChild || rows.labels[row] == LabelTable.HOLE) {
-        return row;
+  /**
+   * The first row of a forest's first large tree, or else of the first that is no leaf. It is the
+   * forest's first if those are far.
+   */
+  private int afterLeadingMembers(int forest) {
+    int firstWithChild = -1;
+    for (int tree = forest; tree < rows.count && areFew(forest, tree); ) {
+      int end = tree + 1;
+      while (end < rows.count && end - tree <= SMALL_TREE && rows.depths[end] > rows.depth) {
+        end++;
       }
+      if (isLarge(tree, end)) {
+        return tree;
+      }
+      firstWithChild = firstWithChild < 0 && end > tree + 1 ? tree : firstWithChild;
+      tree = end;
     }
-    return forest;
+    return firstWithChild < 0 ? forest : firstWithChild;
   }
 
-  /** The end of the last tree of a forest that is no leaf, or of the forest if that is far. */
-  private int beforeTrailingLeaves(int forest) {
-    for (int end = rows.count; end > forest && areFew(end, rows.count); end--) {
-      if (rows.depths[end - 1] > rows.depth || rows.labels[end - 1] == LabelTable.HOLE) {
+  /** The same from the forest's end, for the row after that tree. */
+  private int beforeTrailingMembers(int forest) {
+    int lastWithChild = -1;
+    for (int end = rows.count; end > forest && areFew(end, rows.count); ) {
+      int tree = end - 1;
+      while (end - tree <= SMALL_TREE && rows.depths[tree] > rows.depth) {
+        tree--;
+      }
+      if (isLarge(tree, end)) {
         return end;
       }
+      lastWithChild = lastWithChild < 0 && end > tree + 1 ? end : lastWithChild;
+      end = tree;
     }
-    return rows.count;
+    return lastWithChild < 0 ? rows.count : lastWithChild;
+  }
+
+  private boolean isLarge(int from, int to) {
+    for (int row = from; row < to; row++) {
+      if (rows.labels[row] == LabelTable.HOLE) {
+        return true;
+      }
+    }
+    return to - from > SMALL_TREE;
   }
 
   private boolean areFew(int from, int to) {
-    return to - from <= MOST_KEPT_LEAVES && rows.weight(from, to) <= sizer.base / 4;
+    return to - from <= MOST_KEPT_ROWS && rows.weight(from, to) <= sizer.base / 4;
   }
 
   /** Replaces the trees from a row on by a hole, and drops those from the end on. */
