@@ -41,7 +41,7 @@ A gain is put down to a change where a form hardly runs the others. Those marked
 | Change | Its gain |
 |---|---|
 | **A cutoff for a call's top tens** (`Cutoffs`). Each task found ten rows of its own, with their positions and values. Now it starts from the tenth best of the tasks before it. A listed number is computed on the listed rows, and not on the whole tile | top tens take 0.33 to 0.76. These calls had 15 tasks, and a worker with 1 GB has 125 |
-| **Outliers' limbs stay sparse.** Three of a column's six limbs had 30 holders in 19,000. Their sums, products and moves now know that they are 0 elsewhere. A limb is split only if its sum may overflow, and not if its bound times the rows may. A maximum over an array finds its rows first, with no object for each | `ledger` 0.34 to 0.57, without its top ten by a sum |
+| **Outliers' limbs stay sparse.** Three of a column's six limbs had 30 holders in 19,000. Their sums, products and moves now know that they are 0 elsewhere. A limb is split only if its sum may overflow, and not if its bound times the rows may. A maximum over an array finds its rows first, with no object for each | 0.34 to 0.57 on four of `ledger`'s six forms |
 | **A total over a path goes down from the rows that want it** (`ChildTotals`). Six steps had each moved all of a tile's numbers up a level, for each limb | `cash-by-country` fell from about 0.7 to 0.2 of its first time* |
 | Times in several zones are read packed, and a prefix of a date is spelled from its day | `lineage-a-month` 0.75, `weekend-hours` 0.70 |
 | `=` and `!=` between strings of one dictionary compare codes | `reverted-by-another` 0.79 |
@@ -53,15 +53,18 @@ A gain is put down to a change where a form hardly runs the others. Those marked
 **The cutoff gives up a task's purity,** which [an earlier round](scans-of-projections.md) wouldn't. But outputs of sorted listings were never kept for reuse. A cutoff is the last of some real rows, so no row of the answer comes after it, and any attempt's output serves.
 It belongs to one call, and not to the cached plan, which a query on another version may share.
 
+**Chains.** Six forms on a chain and on a balanced tree, each of 150,000 records with nested members, took 0.74 to 1.06 of their time before*. The chain's are 0.5 to 0.9 of the balanced tree's, but for a top ten by a count of descendants: 2.3, where it was 2.1.
+At first `max(//a/sum(a/m/k/v))` got 1.25 times dearer on the chain. A summary went down the path from the tile's roots, and the sink then did it all again. Totals on roots now share the whole column.
+
 ## What failed
 
 | Idea | Result |
 |---|---|
 | Tiles twice as large, which halves whatever a tile costs | the mean fell by only 9%*, look-ups rose by up to 28%, and the allocation by half. **So the fixed cost of a tile is under a fifth of the mix,** and we didn't build a plan that is resolved once for a chunk |
 | Huge pages for the heap | 70.4 against 69.5 |
-| Keeping 160 MB of scratch, where wide numbers passed the 16 MB and allocated up to 6 GB for each GB read | allocation fell by 80 to 99%, and time by under a fifth. We had expected most of it. The limit now follows the heap, up to 48 MB |
+| Keeping 160 MB of scratch, where wide numbers passed the 16 MB and allocated up to 6 GB for each GB read | the dearest forms' allocation fell by 80 to 99%, and their time by under a fifth. We had expected most of it. The limit now follows the heap, up to 48 MB |
 | Checking sections in place | not tried: a checksum over a mapping whose disk has failed ends the process |
-| A stored form for short strings | not built. By position they would take about 1.8 times the room, and first and last bytes as columns a seventh more |
+| A stored form for short strings | not built. We estimate that by position they would take about 1.8 times the room, and first and last bytes as columns a seventh more |
 | Guessing fewer boundaries | not tried again |
 
 We couldn't make the census mark the commonest names as incomplete, on three documents with 5,000 to 9,000 keys. By the code it takes a chunk that lacks the name, since a report doesn't say which names it left unlisted.

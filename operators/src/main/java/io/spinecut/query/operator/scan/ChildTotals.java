@@ -78,8 +78,9 @@ class ChildTotals<V> extends AxisScan<Numbers, V> implements Arithmetic.Selectiv
     }
     Shape shape = frame.shape();
     Scratch scratch = frame.scratch();
-    return scratch.isWithin(rows, shape.roots())
-        || !scratch.overlap(shape.seeing(Axis.ANCESTOR, rows), rows);
+    // A summary asks about the roots, and shares the whole column with the tile's other users.
+    return !scratch.isWithin(rows, shape.roots())
+        && !scratch.overlap(shape.seeing(Axis.ANCESTOR, rows), rows);
   }
 
   private boolean seesIntoHole(Frame frame) {
