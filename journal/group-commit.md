@@ -24,6 +24,8 @@ A batch has an upload of its own. Its commit names the appends' uploads, and is 
 |---|---|---|---|---|
 | Joined at a home | 85 to 99 | 1.7 to 2.5 | 74 to 82 | 64 to 81; 15 |
 | And the three changes below, together | 96 to 110 | 1.2 to 1.7 | 81 to 96 | 50 to 60; 9 |
+| And four fewer entries in the catalog | 116 to 144 | 0.8 to 1.1 | not run | 39 to 49; 10 |
+| The same, with all files in memory | 120 to 137 | 1.1 to 1.4 | not run | 45 to 51; 10 |
 
 - The probe for the base's root is remembered. On three starved cores it had been a tenth of a batch.
 - All three holders tokenize a small source, which spares a round of copying.
@@ -37,7 +39,8 @@ The storage simulation found that a batch whose coordinator died kept its drafts
 
 ## What is left
 
-The target is missed by half, and queries aren't as fast as without appends. A query on another document slowed as much as one on the growing one, from 9 ms to 49 to 66. So the cause is shared, and the catalog's log is the likely one: a batch waits for eight entries in turn, and a writer waited for seven and two syncs of the audit log.
-Three cores gave 48 a second, so 32 can hardly have been short of CPU. My guess is that all ten nodes' syncs queue on the one disk. It is untested: run the benchmark on a disk for each node, or in memory.
+The target is missed by a third, and queries aren't as fast as without appends: one on another document takes 27 to 32 ms in place of 10.
 
-After these runs, three of the writer's entries and one of the batch's were removed. That wasn't timed. Next would be to keep the turn from one batch to the next, and to let a client begin and send a small append in one request.
+I guessed that ten nodes' syncs queued on the one disk. That was wrong: a sync took 0.2 ms there, and files in memory changed nothing. Fewer entries in the catalog did help, with those queries too, so its round trips are the likely limit. A batch still waits for seven in turn, and a writer for four. The nodes were under a minute old, so cold code may count too.
+
+Next would be to keep the turn from one batch to the next, and to let a client begin and send a small append in one request.
