@@ -1,6 +1,5 @@
 package io.spinecut.query;
 
-import io.spinecut.query.engine.Cutoffs;
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.exchange.Site;
@@ -43,13 +42,11 @@ public final class LocalExecutor implements ExchangeExecutor {
 
   @Override
   public void stream(Superstep superstep, Receiver receiver) {
-    Cutoffs cutoffs = new Cutoffs();
     runAll(
         superstep,
         task ->
             runner.run(
                 superstep.shared(),
-                cutoffs,
                 task.chunk(),
                 chunks.get(task.chunk()),
                 task.input(),

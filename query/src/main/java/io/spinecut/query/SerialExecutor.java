@@ -1,6 +1,5 @@
 package io.spinecut.query;
 
-import io.spinecut.query.engine.Cutoffs;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.Chunk;
@@ -17,12 +16,10 @@ public final class SerialExecutor implements SuperstepExecutor {
 
   @Override
   public List<byte[]> run(Superstep superstep) {
-    Cutoffs cutoffs = new Cutoffs();
     return superstep.tasks().stream()
         .map(task ->
             runner.run(
                 superstep.shared(),
-                cutoffs,
                 task.chunk(),
                 chunks.get(task.chunk()),
                 task.input(),

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.spinecut.query.engine.Cutoffs;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Reduction;
 import io.spinecut.query.engine.Sweep;
@@ -90,35 +89,23 @@ public final class TaskRunner {
     this.newScratch = newScratch;
   }
 
-  /** Runs one task by itself, where no groups are held. */
+  /** As {@link #run(byte[], int, Chunk, byte[], BooleanSupplier)}, where no groups are held. */
   public byte[] run(byte[] shared, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
     return run(shared, -1, chunk, input, cancelled);
   }
 
-  /** The same for a chunk with a number. */
-  public byte[] run(
-      byte[] shared, int number, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
-    return run(shared, new Cutoffs(), number, chunk, input, cancelled);
-  }
-
   /**
-   * Runs one task of a {@link Superstep}. Bar its count of what was read and rows that can't be in
-   * the answer, the result depends on nothing but the bytes and the chunk's content. Passing the
-   * same {@code Chunk} object in later supersteps saves work. A task that finds the heap full runs
-   * once more, alone, before it is refused.
+   * Runs one task of a {@link Superstep}. Bar its count of what was read, the result depends on
+   * nothing but the bytes and the chunk's content. Passing the same {@code Chunk} object in later
+   * supersteps saves work. A task that finds the heap full runs once more, alone, before it is
+   * refused.
    *
-   * @param cutoffs shared by any of the superstep's tasks, and by no others
    * @param number the chunk's, which a receipt for the groups that stay here names
    * @param cancelled polled between tiles; if it says so, this throws
    */
   public byte[] run(
-      byte[] shared,
-      Cutoffs cutoffs,
-      int number,
-      Chunk chunk,
-      byte[] input,
-      BooleanSupplier cancelled) {
-    return guarded(shared, () -> attempt(shared, cutoffs, number, chunk, input, cancelled));
+      byte[] shared, int number, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
+    return guarded(shared, () -> attempt(shared, number, chunk, input, cancelled));
   }
 
   /**
@@ -215,12 +202,7 @@ public final class TaskRunner {
   }
 
   private byte[] attempt(
-      byte[] shared,
-      Cutoffs cutoffs,
-      int number,
-      Chunk chunk,
-      byte[] input,
-      BooleanSupplier cancelled) {
+      byte[] shared, int number, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
     Prepared prepared = prepared(shared);
 
     Map<Chunk, Sweep.TileSummaries> summaries = prepared.planned.summaries;
@@ -236,8 +218,7 @@ public final class TaskRunner {
     Scratch scratch = idle == null ? newScratch.get() : idle;
     try {
       return Wire.encode(out ->
-          prepared.sweep.run(
-              number, chunk, kept, cutoffs, scratch, cancelled, Wire.reader(input), out));
+          prepared.sweep.run(number, chunk, kept, scratch, cancelled, Wire.reader(input), out));
     } finally {
       if (prepared.sweep.isLast() && !prepared.sweep.isOnly()) {
         summaries.remove(chunk);

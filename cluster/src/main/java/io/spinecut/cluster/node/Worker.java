@@ -19,7 +19,6 @@ import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.query.ReadAhead;
 import io.spinecut.query.TaskRunner;
-import io.spinecut.query.engine.Cutoffs;
 import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.exchange.LostInput;
 import io.spinecut.query.exchange.RunStore;
@@ -70,7 +69,7 @@ final class Worker {
     Practice practice =
         new Practice(
             new ReadingAhead(
-                new StoreEngine(store, practising, parts.add(new TaskProcess())),
+                engine(store, practising, parts.add(new TaskProcess())),
                 store,
                 new ReadAhead(practising)));
     if (config.warmup()) {
@@ -82,7 +81,7 @@ final class Worker {
         parts.add(
             new TaskService(
                 new ReadingAhead(
-                    faults.apply(new StoreEngine(store, runner, parts.add(new TaskProcess()))),
+                    faults.apply(engine(store, runner, parts.add(new TaskProcess()))),
                     store,
                     new ReadAhead(runner)),
                 runner::merge,
@@ -119,37 +118,19 @@ final class Worker {
     return new Started(runner, tasks);
   }
 
-  private record StoreEngine(WorkerStore store, TaskRunner runner, TaskProcess apart)
-      implements TaskService.Engine {
-    @Override
-    public byte[] run(
-        String upload, TaskRequest.Task task, byte[] shared, BooleanSupplier cancelled) {
-      return begin(upload, List.of(task), shared, cancelled).run(0);
-    }
-
-    @Override
-    public TaskService.Call begin(
-        String upload, List<TaskRequest.Task> tasks, byte[] shared, BooleanSupplier cancelled) {
+  private static TaskService.Engine engine(
+      WorkerStore store, TaskRunner runner, TaskProcess apart) {
+    return (upload, task, shared, cancelled) -> {
       if (upload.equals(Reducers.NO_UPLOAD)) {
-        return task -> reduce(runner, tasks.get(task), shared, cancelled);
+        return reduce(runner, task, shared, cancelled);
       }
-      Cutoffs cutoffs = new Cutoffs();
-      return task -> scan(upload, tasks.get(task), shared, cutoffs, cancelled);
-    }
-
-    private byte[] scan(
-        String upload,
-        TaskRequest.Task task,
-        byte[] shared,
-        Cutoffs cutoffs,
-        BooleanSupplier cancelled) {
       try (OpenChunk copy = open(store, upload, task)) {
         Heap.expect(task.getInput().size());
         byte[] input = task.getInput().toByteArray();
         return WorkerStore.readMapping(() ->
             task.getSuspect()
                 ? apart.run(shared, copy.bytes(), input)
-                : runner.run(shared, cutoffs, task.getChunk(), copy.chunk(), input, cancelled));
+                : runner.run(shared, task.getChunk(), copy.chunk(), input, cancelled));
       } catch (SpinecutException e) {
         if (e.kind() == SpinecutException.Kind.CORRUPT) {
           // The check reads the whole file, and the task must not wait for it.
@@ -159,7 +140,7 @@ final class Worker {
         }
         throw e;
       }
-    }
+    };
   }
 
   /** A process apart could fetch nothing, so a task that may have ended workers isn't run. */

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.spinecut.cluster.exchange.Reducers;
 import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.scheduler.TaskService;
-import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.security.ClusterSecrets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,25 +96,12 @@ final class TestCluster implements AutoCloseable {
   }
 
   private TaskService.Engine withFault(String worker, TaskService.Engine engine) {
-    return new TaskService.Engine() {
-      @Override
-      public byte[] run(
-          String upload, TaskRequest.Task task, byte[] shared, BooleanSupplier cancelled) {
-        return begin(upload, List.of(task), shared, cancelled).run(0);
+    return (upload, task, shared, cancelled) -> {
+      fault.beforeTask(worker, cancelled);
+      if (upload.equals(Reducers.NO_UPLOAD)) {
+        beforePartition.accept(shared);
       }
-
-      @Override
-      public TaskService.Call begin(
-          String upload, List<TaskRequest.Task> tasks, byte[] shared, BooleanSupplier cancelled) {
-        TaskService.Call call = engine.begin(upload, tasks, shared, cancelled);
-        return task -> {
-          fault.beforeTask(worker, cancelled);
-          if (upload.equals(Reducers.NO_UPLOAD)) {
-            beforePartition.accept(shared);
-          }
-          return call.run(task);
-        };
-      }
+      return engine.run(upload, task, shared, cancelled);
     };
   }
 

@@ -8,8 +8,6 @@ import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Reading;
-import io.spinecut.query.operator.sink.Listing;
-import io.spinecut.query.operator.sink.Shortlist;
 import io.spinecut.query.operator.sink.Stretches;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.query.wire.Wire;
@@ -30,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass of a plan as a worker runs it, chunk by chunk. It is safe to share between threads. */
@@ -67,9 +64,6 @@ public final class Sweep {
   private final @Nullable Object[] results;
   private final Footprint footprint = new Footprint();
 
-  /** The places among the collected sinks of the listings that have {@link Cutoffs}. */
-  private final int[] ranked;
-
   /** Null if each piece comes with its own. */
   private final byte @Nullable [] sameErrands;
 
@@ -84,9 +78,6 @@ public final class Sweep {
     this.graph = plan.graph();
     this.index = pass;
     this.pass = plan.passes().get(pass);
-    int[] collected = this.pass.collected();
-    this.ranked =
-        IntStream.range(0, collected.length).filter(at -> takesCutoff(collected[at])).toArray();
     this.sameErrands = shared.readBoolean() ? Errands.whole(this.pass) : null;
     Ticket ticket = Ticket.read(shared);
     this.outboxes = new Outboxes(ticket, site);
@@ -101,12 +92,6 @@ public final class Sweep {
             site,
             shared,
             results);
-  }
-
-  private boolean takesCutoff(int sink) {
-    return graph.operator(sink) instanceof Listing listing
-        && listing.takesCutoff()
-        && !(early() instanceof EarlyPage early && early.sink() == sink);
   }
 
   /**
@@ -137,7 +122,6 @@ public final class Sweep {
       int number,
       Chunk chunk,
       TileSummaries kept,
-      Cutoffs cutoffs,
       Scratch scratch,
       BooleanSupplier cancelled,
       DataInput in,
@@ -145,7 +129,7 @@ public final class Sweep {
       throws IOException {
     if (asking == null) {
       TileFrame frame = new TileFrame(graph, pass.guesses(), results, scratch, never);
-      Cancellation.during(cancelled, () -> run(number, chunk, kept, cutoffs, frame, in, out));
+      Cancellation.during(cancelled, () -> run(number, chunk, kept, frame, in, out));
       return;
     }
     // What it works out may rest on a guess, so none of it is kept.
@@ -153,27 +137,17 @@ public final class Sweep {
         (own, output) -> {
           TileFrame frame =
               new TileFrame(graph, pass.guesses(), own, scratch, new byte[graph.size()]);
-          Cancellation.during(
-              cancelled, () -> run(number, chunk, keep(null), new Cutoffs(), frame, in, output));
+          Cancellation.during(cancelled, () -> run(number, chunk, keep(null), frame, in, output));
         };
     out.write(asking.run(number, in, results, cancelled, task));
   }
 
   private void run(
-      int number,
-      Chunk chunk,
-      TileSummaries kept,
-      Cutoffs cutoffs,
-      TileFrame frame,
-      DataInput in,
-      DataOutput out)
+      int number, Chunk chunk, TileSummaries kept, TileFrame frame, DataInput in, DataOutput out)
       throws IOException {
     Object[] partials = startPartials();
     Outboxes.Outbox outbox = outboxes.open(number);
     Arrays.setAll(partials, at -> outbox.start(graph.sink(pass.collected()[at]), partials[at]));
-    for (int at : ranked) {
-      cutoffs.apply(pass.collected()[at], (Shortlist) partials[at]);
-    }
     DataOutput counted = outboxes.isAgain() ? nowhere() : out;
     Claims claims = newClaims();
     Reading reading = Reading.NONE;
@@ -205,10 +179,6 @@ public final class Sweep {
         partials[at] = early.unlessLarge(graph, sweep.listEarly(early, partials[at]));
       }
       reading = reading.plus(sweep.reading());
-    }
-    for (int at : ranked) {
-      int id = pass.collected()[at];
-      cutoffs.add(id, (Listing) graph.operator(id), (Shortlist) partials[at]);
     }
     for (int at = 0; at < partials.length; at++) {
       int id = pass.collected()[at];

@@ -7,15 +7,11 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
-import io.spinecut.query.Query;
-import io.spinecut.query.SerialExecutor;
 import io.spinecut.query.model.Page;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -66,37 +62,6 @@ class TopRowsTest {
               .isEqualTo(String.join("; ", ids.subList(0, Page.FIRST.limit())));
           assertThat(Answers.of(sorted + "[2222]", document)).as(key).isEqualTo(ids.get(2221));
         });
-  }
-
-  @Test
-  void aTaskLeavesOutRowsThatEarlierOnesOfItsSuperstepBeat() {
-    LocalDocument high = falling(9000);
-    Query query = Query.parse("for $a in //a order by number($a/@k) descending return data($a/@k)");
-    Page page = new Page(0, 10);
-    List<Integer> sizes = new ArrayList<>();
-    SerialExecutor executor = new SerialExecutor(high.chunks());
-    Query.Result first =
-        query.run(
-            high.manifest(),
-            page,
-            superstep -> {
-              List<byte[]> outputs = executor.run(superstep);
-              outputs.forEach(output -> sizes.add(output.length));
-              return outputs;
-            });
-
-    assertThat(first.answer().toString()).contains("9000", "8991").doesNotContain("8990");
-    assertThat(sizes.stream().filter(size -> size > 100)).hasSize(1);
-    assertThat(sizes).hasSizeGreaterThan(5);
-    assertThat(query.run(high.manifest(), page, executor).answer()).isEqualTo(first.answer());
-  }
-
-  private static LocalDocument falling(int from) {
-    return LocalIngest.inMemory(
-        IntStream.range(0, 3000)
-            .mapToObj(at -> "<a k='%d'/>".formatted(from - at))
-            .collect(Collectors.joining("", "<r>", "</r>")),
-        IngestOptions.of(Format.XML).withChunkBytes(4000));
   }
 
   /** A field after the nested child comes later in the document than those below it. */

@@ -52,10 +52,6 @@ public final class Listing extends Sink<Shortlist> {
   /** For more rows, the positions of a whole tile cost less than their own. */
   private static final int MAX_LONE_POSITIONS = 16;
 
-  // A worker holds a cutoff's rows for as long as a superstep takes.
-  private static final int MAX_CUTOFF_ROWS = 1024;
-  private static final int MAX_CUTOFF_CHARACTERS = 1 << 17;
-
   private final Output.Part part;
   private final List<Field> keys;
   private final Ordering order;
@@ -178,16 +174,6 @@ public final class Listing extends Sink<Shortlist> {
         this::compare, most, scope().isSpread() ? MAX_CHARACTERS : MAX_DRIVER_CHARACTERS);
   }
 
-  /** Whether one task's rows can spare another task work. */
-  public boolean takesCutoff() {
-    return keepsBest() && scope() == Scope.DOCUMENT && keep <= MAX_CUTOFF_ROWS;
-  }
-
-  /** A list for the keys of several tasks' best rows. */
-  public Shortlist startCutoff() {
-    return new Shortlist(this::compare, keep, MAX_CUTOFF_CHARACTERS);
-  }
-
   private int compare(Entry left, Entry right) {
     int sign = order.compare(left.keys(), right.keys());
     return sign != 0 ? sign : Entry.NATURAL_ORDER.compare(left, right);
@@ -197,7 +183,7 @@ public final class Listing extends Sink<Shortlist> {
   public Shortlist collect(Shortlist partial, Frame frame) {
     Scratch scratch = frame.scratch();
     boolean inDocument = scope() == Scope.DOCUMENT;
-    Entry last = partial.bound();
+    Entry last = partial.isFull() && keep > 0 ? partial.entries().getLast() : null;
     Contenders contenders = new Contenders(frame, part.order(), inDocument, grouping());
     if (keep == 0
         || (last != null

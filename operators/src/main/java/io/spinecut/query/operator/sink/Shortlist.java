@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.SequencedCollection;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The first entries in some order, up to a number and a total size. The entry that crosses the size
@@ -52,9 +51,6 @@ public final class Shortlist {
   private final int maxEntries;
   private final long maxCharacters;
   private long characters;
-
-  /** Other lists of the same rows are full with entries up to this one. */
-  private @Nullable Entry cutoff;
 
   Shortlist(Comparator<Entry> order, int maxEntries, long maxCharacters) {
     this.order = order;
@@ -104,28 +100,6 @@ public final class Shortlist {
 
   public boolean isFull() {
     return entries.size() == maxEntries || isTooLarge();
-  }
-
-  /** No row that comes after this entry is wanted. Null if any may be. */
-  @Nullable Entry bound() {
-    return isFull() && maxEntries > 0 ? entries.last() : cutoff;
-  }
-
-  /** Wants no row after the last of another list, if that has as many as this one keeps. */
-  public void cutOffAtLastOf(Shortlist other) {
-    if (maxEntries > 0 && other.entries.size() == maxEntries) {
-      cutoff = other.entries.last();
-    }
-  }
-
-  /** Adds another list's entries without their values. */
-  public void addKeysOf(Shortlist other) {
-    for (Entry entry : other.entries) {
-      if (!admits(entry)) {
-        return;
-      }
-      add(new Entry(entry.keys, entry.tieBreak, entry.position, List.of()));
-    }
   }
 
   public boolean admits(Entry entry) {
