@@ -110,7 +110,12 @@ public interface Catalog extends AutoCloseable {
    * this returns that upload in whatever state. From format 3, an open one takes a longer lease.
    * Its one attempt is 1.
    */
-  Upload beginResult(String uploadId, String user, Duration lease);
+  default Upload beginResult(String uploadId, String user, Duration lease) {
+    return beginResult(uploadId, user, List.of(), lease);
+  }
+
+  /** The same for one that only a purge of one of these documents ends. */
+  Upload beginResult(String uploadId, String user, List<String> documents, Duration lease);
 
   /**
    * Keeps up to 64 KiB about a result for ever, under an ID like an upload's. Returns the first

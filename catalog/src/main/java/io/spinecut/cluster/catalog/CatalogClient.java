@@ -139,9 +139,13 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public Upload beginResult(String uploadId, String user, Duration lease) {
+  public Upload beginResult(String uploadId, String user, List<String> documents, Duration lease) {
     return beginResult(
-        Upload.newBuilder().setId(uploadId).setUser(user).setLeaseMillis(lease.toMillis()));
+        Upload.newBuilder()
+            .setId(uploadId)
+            .setUser(user)
+            .addAllDocumentsRead(documents)
+            .setLeaseMillis(lease.toMillis()));
   }
 
   /** An upload's record outlasts its lease, in every format. */

@@ -118,6 +118,41 @@ class PurgeTest {
   }
 
   @Test
+  void aStalledPurgeRemovesNoVersionThatWasStoredAnewMeanwhile() {
+    Version kept = append(ingest(catalog, "doc").getUploadId(), bytes("clean"));
+    beginPurge(catalog, "doc");
+    Version next = ingest(catalog, "doc");
+    Version last = append(next.getUploadId(), bytes("clean"));
+
+    assertRefused("PURGE_OVERTAKEN", () -> rewriteForPurge(catalog, "doc"));
+    assertRefused("PURGE_OVERTAKEN", () -> endPurge(catalog, "doc"));
+    assertThat(catalog.versions("doc"))
+        .extracting(Version::getNumber)
+        .containsExactly(kept.getNumber(), next.getNumber(), last.getNumber());
+
+    beginPurge(catalog, "doc");
+    Version anew = rewriteForPurge(catalog, "doc");
+    assertThat(endPurge(catalog, "doc").getStage()).isEqualTo(Purge.Stage.ENDED);
+    assertThat(catalog.versions("doc")).containsExactly(anew);
+  }
+
+  @Test
+  void otherDocumentsKeepTheirResultsButNoRefusalThatMayQuoteIt() {
+    ingest(catalog, "doc");
+    catalog.beginResult("of-other", USER, List.of("other"), LEASE);
+    catalog.beginResult("of-both", "another", List.of("other", "doc"), LEASE);
+    Upload into = catalog.beginUpload(USER, "report", "k", OptionalLong.empty(), bytes(""), LEASE);
+    catalog.abortUpload(into.getId(), 1, SECRET);
+    beginPurge(catalog, "doc");
+    endPurge(catalog, "doc");
+
+    assertThat(catalog.uploadStates(List.of("of-other"))).containsOnly(Upload.State.OPEN);
+    assertThat(catalog.uploadStates(List.of("of-both", into.getId())))
+        .containsOnly(Upload.State.ABORTED);
+    assertThat(keysWithSecret()).isEmpty();
+  }
+
+  @Test
   void aVersionThatSharesNothingKeepsItsFiles() {
     Version old = ingest(catalog, "doc");
     catalog.resolve("doc", old.getNumber(), LEASE);

@@ -8,6 +8,7 @@ import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
+import java.util.List;
 
 /** Opens an upload that belongs to a result, and keeps it open until it is closed. */
 final class Lease implements AutoCloseable {
@@ -16,10 +17,21 @@ final class Lease implements AutoCloseable {
   private final Catalog catalog;
   private final String upload;
   private final String user;
+  private final List<String> documents;
   private final Chore renewal;
 
   /** Other coordinators may have the same upload open. */
   Lease(Catalog catalog, String upload, String user, Duration kept) {
+    this(catalog, upload, user, List.of(), kept);
+  }
+
+  Lease(Catalog catalog, String upload, ResultName name, Duration kept) {
+    this(catalog, upload, name.user(), name.documents(), kept);
+  }
+
+  private Lease(
+      Catalog catalog, String upload, String user, List<String> documents, Duration kept) {
+    this.documents = documents;
     this.catalog = catalog;
     this.upload = upload;
     this.user = user;
@@ -30,7 +42,7 @@ final class Lease implements AutoCloseable {
 
   /** Makes the lease at least this long, at each renewal too. */
   void keepFor(Duration kept) {
-    if (catalog.beginResult(upload, user, kept).getState() != Upload.State.OPEN) {
+    if (catalog.beginResult(upload, user, documents, kept).getState() != Upload.State.OPEN) {
       throw StoredResults.deletedMeanwhile();
     }
   }

@@ -3,6 +3,8 @@ package io.spinecut.cluster.results;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.security.Tokens;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Names all the rows of a pinned query. They are a function of the name, so a result that is stored
@@ -11,8 +13,10 @@ import java.util.HexFormat;
  * @param pin tells apart what the ID stood for in the histories before and after a restore
  * @param engine the revision of the engine that makes them, which is 0 for the first two releases
  * @param whole whether nodes have the whole values of attributes and leaves
+ * @param documents those that the query reads
  */
-public record ResultName(String user, String id, String pin, int engine, boolean whole) {
+public record ResultName(
+    String user, String id, String pin, int engine, boolean whole, List<String> documents) {
   public static ResultName of(QueryEntry entry, int engine, boolean whole) {
     String fingerprint = HexFormat.of().formatHex(entry.getFingerprint().toByteArray());
     return new ResultName(
@@ -20,7 +24,12 @@ public record ResultName(String user, String id, String pin, int engine, boolean
         entry.getId(),
         fingerprint + entry.getVersion().getNumber(),
         engine,
-        whole);
+        whole,
+        Stream.concat(
+                Stream.of(entry.getDocument()),
+                entry.getNamedList().stream().map(it -> it.getDocument()))
+            .distinct()
+            .toList());
   }
 
   /** The ID of the note of its columns, which all generations share. */

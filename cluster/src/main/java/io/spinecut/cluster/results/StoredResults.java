@@ -152,7 +152,7 @@ public final class StoredResults {
 
   /** Lets every coordinator know that these rows are to be stored. */
   public void accept(ResultName name) {
-    new Lease(catalog, present(name), name.user(), KEPT).close();
+    new Lease(catalog, present(name), name, KEPT).close();
   }
 
   /** Throws if the rows have been deleted since {@link #accept}, through any coordinator. */
@@ -172,13 +172,13 @@ public final class StoredResults {
   public Query.Result store(
       ResultName name, BooleanSupplier stopped, Function<Shelf, Query.Result> query) {
     String attempt = ResultSpace.newUpload(name.user());
-    try (var entry = new Lease(catalog, present(name), name.user(), KEPT)) {
+    try (var entry = new Lease(catalog, present(name), name, KEPT)) {
       entry.save(ATTEMPT + attempt, ByteString.EMPTY);
       Optional<String> unreadable = Optional.ofNullable(lost.getIfPresent(name));
       Optional<String> earlier = recordIn(entry.upload()).map(ResultRecord::getFiles);
       // If this coordinator dies, the files go with the runs. An older catalog lengthens no lease.
       Duration unrecorded = view.isGuarded() ? scratchKept : KEPT;
-      try (var files = new Lease(catalog, attempt, name.user(), unrecorded);
+      try (var files = new Lease(catalog, attempt, name, unrecorded);
           var scratch = scratch(name.user())) {
         WorkerShelf shelf = shelf(attempt, scratch.upload(), stopped);
         boolean mayBeRecorded = false;

@@ -61,7 +61,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a coordinator believes about the cluster may be old, and decides nothing about a result. */
 class StoredResultsTest {
   private static final byte[] ROWS = {1, 2, 3};
-  private static final ResultName NAME = new ResultName(USER, "q", "pin", 1, true);
+  private static final ResultName NAME = new ResultName(USER, "q", "pin", 1, true, List.of());
 
   private final AtomicLong millis = new AtomicLong();
   private final Catalog catalog = InProcessCatalog.create(millis::get);
@@ -180,14 +180,14 @@ class StoredResultsTest {
                   calls.incrementAndGet();
                   return method.invoke(catalog, arguments);
                 });
-    var absent = new ResultName(USER, "q", "pin", 0, true);
+    var absent = new ResultName(USER, "q", "pin", 0, true, List.of());
     new StoredResults(counting, view, channels::get).release(List.of(absent), catalog);
     assertThat(calls).hasValue(1);
   }
 
   @Test
   void aResultThatIsStoredAgainKeepsItsFirstTypes() {
-    var name = new ResultName(USER, "prices", "pin", 1, true);
+    var name = new ResultName(USER, "prices", "pin", 1, true, List.of());
     for (int places : List.of(2, 5)) {
       var _ =
           results.store(
@@ -220,7 +220,7 @@ class StoredResultsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aDeletionThatTheUseOfOneFormOvertookDeletesNeither(int used) {
-    List<ResultName> forms = List.of(NAME, new ResultName(USER, "q", "pin", 1, false));
+    List<ResultName> forms = List.of(NAME, new ResultName(USER, "q", "pin", 1, false, List.of()));
     var _ = results.store(forms.getLast(), () -> false, StoredResultsTest::emptyTable);
     Token token = catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash(Tokens.generate()));
     Mandate.Builder mandate =
@@ -240,7 +240,7 @@ class StoredResultsTest {
 
   @Test
   void norDoesOneThatAUseOvertakesOnItsWayToTheCatalog() {
-    List<ResultName> forms = List.of(NAME, new ResultName(USER, "q", "pin", 1, false));
+    List<ResultName> forms = List.of(NAME, new ResultName(USER, "q", "pin", 1, false, List.of()));
     var _ = results.store(forms.getLast(), () -> false, StoredResultsTest::emptyTable);
     Token token = catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash(Tokens.generate()));
     long revision = catalog.changes(0, 0).getRevision();
@@ -268,7 +268,7 @@ class StoredResultsTest {
         "RESULT_LOST",
         () ->
             results.store(
-                new ResultName(USER, "stalled", "pin", 1, true),
+                new ResultName(USER, "stalled", "pin", 1, true, List.of()),
                 () -> false,
                 shelf -> {
                   millis.addAndGet(Duration.ofMinutes(6).toMillis());
@@ -312,7 +312,7 @@ class StoredResultsTest {
 
   @Test
   void workersThatHaveReturnedExcuseNoCopy() {
-    ResultName name = new ResultName(USER, "long", "pin", 1, true);
+    ResultName name = new ResultName(USER, "long", "pin", 1, true, List.of());
     setStateOfTwo(Member.State.DEAD);
     view.refresh();
     assertRefused(
@@ -327,7 +327,7 @@ class StoredResultsTest {
 
   @Test
   void aResultTellsTheCatalogItsFiles() {
-    ResultName name = new ResultName(USER, "large", "pin", 1, true);
+    ResultName name = new ResultName(USER, "large", "pin", 1, true, List.of());
     keeper.files.clear();
     storeLarge(name, () -> {});
     String upload = results.find(name).orElseThrow().files();
@@ -340,7 +340,7 @@ class StoredResultsTest {
 
   @Test
   void ofTwoAttemptsSideBySideOnlyOneKeepsItsFiles() {
-    ResultName name = new ResultName(USER, "twice", "pin", 1, true);
+    ResultName name = new ResultName(USER, "twice", "pin", 1, true, List.of());
     storeLarge(name, () -> storeLarge(name, () -> {}));
     assertThat(catalog.uploadsWithFiles())
         .containsExactly(results.confirm(name).orElseThrow().files());
@@ -441,7 +441,7 @@ class StoredResultsTest {
   private void storeRun() {
     var _ =
         results.store(
-            new ResultName(USER, "sorted", "pin", 1, true),
+            new ResultName(USER, "sorted", "pin", 1, true, List.of()),
             () -> false,
             shelf -> {
               var _ = shelf.put(ROWS, false);

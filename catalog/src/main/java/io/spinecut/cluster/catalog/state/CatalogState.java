@@ -437,6 +437,7 @@ public final class CatalogState {
       case RESTORE -> {
         result.addAllVersions(restorations.restore(command.getRestore()));
         if (result.getVersionsCount() > 0) {
+          purges.noteReplacement(command.getRestore().getDocument());
           projections.follow(command.getRestore().getDocument());
           workerLists.noteCommit();
         }

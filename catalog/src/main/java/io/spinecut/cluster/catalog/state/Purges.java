@@ -92,6 +92,7 @@ final class Purges {
             .get(name)
             .orElseThrow(
                 () -> Refusals.notFound("NO_SUCH_PURGE", "No purge of '" + name + "' has begun."));
+    checkNotOvertaken(purge);
     if (command.hasRewrite()) {
       Upload upload = uploads.existing(command.getRewrite());
       uploadRecords.put(upload.toBuilder().setReplacesLatest(true).build(), upload.getId());
@@ -117,7 +118,24 @@ final class Purges {
             .setStage(Purge.Stage.REWRITING));
   }
 
-  /** The latest version may have been ingested anew, or removed. */
+  private static void checkNotOvertaken(Purge purge) {
+    if (purge.getOvertaken()) {
+      throw Refusals.conflict(
+          "PURGE_OVERTAKEN",
+          "'%s' was stored anew during its purge, which has stopped so as to remove no newer version. Purge again."
+              .formatted(purge.getDocument()));
+    }
+  }
+
+  /** After a version that doesn't go on from the one before it. The cut would remove that one. */
+  void noteReplacement(String name) {
+    purges
+        .get(name)
+        .filter(it -> it.getStage() == Purge.Stage.REWRITING)
+        .ifPresent(it -> purges.put(it.toBuilder().setOvertaken(true).build(), name));
+  }
+
+  /** The latest version may have been removed. */
   private Purge.Builder cutIfSeparate(Purge.Builder purge) {
     return documents.isLatestAppended(purge.getDocument()) ? purge : cut(purge);
   }
@@ -152,18 +170,23 @@ final class Purges {
 
   /** Throws if the upload is a rewrite that no purge waits for any more. */
   void checkCommit(Upload upload) {
-    if (upload.getReplacesLatest()
-        && !upload.hasVersion()
-        && purges.get(upload.getDocument()).orElseThrow().getStage() != Purge.Stage.REWRITING) {
+    if (!upload.getReplacesLatest() || upload.hasVersion()) {
+      return;
+    }
+    Purge purge = purges.get(upload.getDocument()).orElseThrow();
+    checkNotOvertaken(purge);
+    if (purge.getStage() != Purge.Stage.REWRITING) {
       throw Refusals.conflict("UPLOAD_CLOSED", "The purge has no more need of this rewrite.");
     }
   }
 
   /** After an upload that was open has committed. */
   void follow(Upload upload) {
+    String name = upload.getDocument();
     if (upload.getReplacesLatest()) {
-      String name = upload.getDocument();
       purges.put(cut(purges.get(name).orElseThrow().toBuilder()).build(), name);
+    } else if (purges.get(name).isPresent() && !documents.isLatestAppended(name)) {
+      noteReplacement(name);
     }
   }
 
@@ -218,6 +241,9 @@ final class Purges {
     var page = Result.newBuilder();
     for (Upload found : uploadRecords.pageAfter(purge.getAfter(), page)) {
       if (!isOf(found.getDocument(), purge)) {
+        if (mayQuote(found, purge)) {
+          uploadRecords.put(found.toBuilder().clearReason().build(), found.getId());
+        }
         continue;
       }
       noteUser(found.getUser(), purge);
@@ -234,6 +260,11 @@ final class Purges {
       uploadRecords.put(blanked(uploads.existing(upload.getId()), purge), upload.getId());
     }
     return page.getNext();
+  }
+
+  /** Another document's refused upload may have been made from this one. */
+  private static boolean mayQuote(Upload upload, Purge.Builder purge) {
+    return !upload.getReason().isEmpty() && upload.getBegunRevision() <= purge.getCutRevision();
   }
 
   private static boolean isOf(String document, Purge.Builder purge) {
@@ -258,12 +289,15 @@ final class Purges {
     return blank.build();
   }
 
-  /** A result's record doesn't name its documents, so those of all their readers go. */
+  /** Of those that don't name their documents, all of the document's readers' go. */
   private String endResults(Purge.Builder purge) {
     var page = Result.newBuilder();
     uploads.endResults(
         uploads.openResults(purge.getAfter(), page).stream()
-            .filter(it -> purge.getUsersList().contains(it.getUser()))
+            .filter(it ->
+                it.getDocumentsReadCount() == 0
+                    ? purge.getUsersList().contains(it.getUser())
+                    : it.getDocumentsReadList().contains(purge.getDocument()))
             .map(Upload::getId)
             .toList());
     return page.getNext();
@@ -292,6 +326,8 @@ final class Purges {
     Result.Builder blank = result.toBuilder();
     if (result.hasUpload() && isOf(result.getUpload().getDocument(), purge)) {
       blank.setUpload(blanked(result.getUpload(), purge));
+    } else if (mayQuote(result.getUpload(), purge)) {
+      blank.getUploadBuilder().clearReason();
     }
     for (Version.Builder version : blank.getVersionsBuilderList()) {
       if (isOf(version.getDocument(), purge) && documents.isWithdrawn(version.build())) {

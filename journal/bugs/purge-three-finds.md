@@ -1,0 +1,11 @@
+# A purge removed newer versions and other documents' results, and missed a refusal
+
+**Found by** a model that tried to break purges, before any release had them.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A coordinator was paused in a purge, and three versions were ingested through others. When it woke, two of them were erased | The cut removes all but the latest version, at any later time and under no ticket | A full ingest or a restore before the cut stops the purge with `PURGE_OVERTAKEN`. Appends and updates don't, since the rewrite goes on from them |
+| The stored result of another, removed document was gone for good | Results didn't name their documents, so all of each reader's went. We had assumed that any can be computed again | A result names its documents. Only those that don't, such as temporary ones, go by their user |
+| A refused `--into` still quoted an erased value | The message is in an upload of the target | A purge clears the messages of all earlier refused uploads. Recording each upload's sources would spare the others' messages, but they hold no data |
+
+**Tests.** `PurgeTest.aStalledPurge…` and `otherDocumentsKeepTheirResults…`. The tester's scripts showed all three before the fix.
