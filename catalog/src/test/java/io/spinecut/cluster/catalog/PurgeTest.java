@@ -153,6 +153,22 @@ class PurgeTest {
   }
 
   @Test
+  void aPurgeThatIsBegunAgainStillEndsItsReadersResults() {
+    ingest(catalog, "doc");
+    ingest(catalog, "other");
+    var reading = query("q", "other").toBuilder().setUser("reader");
+    reading.addNamesBuilder().setName("doc");
+    catalog.pin(reading.build(), LEASE);
+    catalog.beginResult("rows", "reader", LEASE);
+    beginPurge(catalog, "doc");
+    catalog.purge(Command.OnPurge.newBuilder().setDocument("doc").build());
+    beginPurge(catalog, "doc");
+    endPurge(catalog, "doc");
+
+    assertThat(catalog.uploadStates(List.of("rows"))).containsOnly(Upload.State.ABORTED);
+  }
+
+  @Test
   void aVersionThatSharesNothingKeepsItsFiles() {
     Version old = ingest(catalog, "doc");
     catalog.resolve("doc", old.getNumber(), LEASE);

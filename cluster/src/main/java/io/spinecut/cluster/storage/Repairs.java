@@ -177,7 +177,7 @@ final class Repairs {
       }
     }
     if (needed.isEmpty()) {
-      return needed;
+      return List.of();
     }
     try {
       listFiles(placement, survey, files);
@@ -185,7 +185,7 @@ final class Repairs {
       LOG.warn("Upload {} cannot be repaired yet: {}", placement.getUploadId(), e.getMessage());
       return List.of();
     }
-    return needed;
+    return List.copyOf(needed);
   }
 
   void add(Repair repair) {

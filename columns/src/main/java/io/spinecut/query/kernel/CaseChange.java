@@ -84,7 +84,7 @@ enum CaseChange implements TextChange {
       }
       all.addAll(found);
     }
-    return all;
+    return List.copyOf(all);
   }
 
   private static List<Needle> spellingsOf(Needle word, int most) {

@@ -33,7 +33,8 @@ record EditRules(boolean isXml, CsvColumns columns) {
   }
 
   private static @Nullable String xmlFlaw(Label label, String text) {
-    for (char it : text.toCharArray()) {
+    for (int at = 0; at < text.length(); at++) {
+      char it = text.charAt(at);
       if ((it < ' ' && it != '\t' && it != '\n' && it != '\r') || it >= 0xFFFE) {
         return "XML has no character U+%04X".formatted((int) it);
       }

@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -115,6 +116,9 @@ final class Purges {
             .setDocument(name)
             .setRevision(timeline.nextRevision())
             .setBlanks(blanks)
+            // An unfinished one has expired the entries that named them.
+            .addAllUsers(
+                purges.get(name).map(it -> List.copyOf(it.getUsersList())).orElse(List.of()))
             .setStage(Purge.Stage.REWRITING));
   }
 

@@ -7,5 +7,8 @@
 | A coordinator was paused in a purge, and three versions were ingested through others. When it woke, two of them were erased | The cut removes all but the latest version, at any later time and under no ticket | A full ingest or a restore before the cut stops the purge with `PURGE_OVERTAKEN`. Appends and updates don't, since the rewrite goes on from them |
 | The stored result of another, removed document was gone for good | Results didn't name their documents, so all of each reader's went. We had assumed that any can be computed again | A result names its documents. Only those that don't, such as temporary ones, go by their user |
 | A refused `--into` still quoted an erased value | The message is in an upload of the target | A purge clears the messages of all earlier refused uploads. Recording each upload's sources would spare the others' messages, but they hold no data |
+| A purge that was begun again left a reader's stored result | The second dropped the users that the first had found, from entries that it had since expired | It takes them over |
 
-**Tests.** `PurgeTest.aStalledPurge…` and `otherDocumentsKeepTheirResults…`. The tester's scripts showed all three before the fix.
+**Open (purge/05).** A rewrite has an unrelated upload ID, and the old files go. So a backup of the catalog from before the purge restores that document without files. The rewrite's ID could follow from the version's, as a compaction's does.
+
+**Tests.** `aPurgeThatIsBegunAgain…`, `PurgeTest.aStalledPurge…` and `otherDocumentsKeepTheirResults…`. The tester's scripts showed each before the fix.
