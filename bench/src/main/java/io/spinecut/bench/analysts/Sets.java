@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The workloads. A set stops being unseen once someone has profiled the engine on it. */
 public final class Sets {
-  public static final int COUNT = 9;
+  public static final int COUNT = 10;
   static final int DOCUMENTS_A_SET = 3;
 
   private Sets() {}
@@ -21,6 +21,8 @@ public final class Sets {
           case 7 -> List.of(new Ethereum(size), new Charities(size), new Commits(size));
           case 8 -> List.of(new ChessGames(size), new DrugReports(size), new Processes(size));
           case 9 -> List.of(new Filings(size), new Requests(size), new Ledger(size));
+          case 10 ->
+              List.of(new InsuranceClaims(size), new FootballMatches(size), new FindingAids(size));
           default -> throw new IllegalArgumentException("no set " + set);
         };
     return dumps.stream().<Document<?>>map(dump -> new Document<>(dump, seed, size)).toList();
