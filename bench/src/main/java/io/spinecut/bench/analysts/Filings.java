@@ -31,8 +31,9 @@ record Filings(long size) implements Dump<Filings.Company> {
 
   record Company(long cik, String name, String country, Map<String, Concept> facts) {
     Stream<Figure> inDollars(String concept) {
-      return Stream.ofNullable(facts.get(concept))
-          .flatMap(found -> found.units.getOrDefault("USD", List.of()).stream());
+      return facts.get(concept) instanceof Concept found
+          ? found.units.getOrDefault("USD", List.of()).stream()
+          : Stream.empty();
     }
 
     Stream<Figure> figures() {
