@@ -56,3 +56,8 @@ All waits together: finished 17%, tails 17%, computing 16%, recording and HTTP 1
 The tails: in line 42%, lost its core 27%, network or coordinator 13%, slower tasks 7%, disk 6%, others' rows 2%, tasks run again 2%, more tasks 1%. A tenth of the workers caused 19% of them.
 
 It took 28 core-hours.
+
+## A second question
+
+Since that run, prose has a word index, projections are guessed after an ingest and built three at once, and long tasks pause for light queries.
+What do those give on the same workload? And what is the p99 on set 10, which a model wrote without reading the engine, and which nobody has profiled? Each takes 30 machines.

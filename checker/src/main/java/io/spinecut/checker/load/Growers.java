@@ -238,7 +238,7 @@ public final class Growers {
       Append append = rest.remove(first).append;
       results.addAll(inEachOrder(base.with(append.source, append.target), rest));
     }
-    return results;
+    return List.copyOf(results);
   }
 
   private List<Sent> race(Random random) throws InterruptedException {

@@ -28,7 +28,7 @@ import org.rocksdb.SstFileReaderIterator;
  * catalog's tables, and in every Zstandard frame within those.
  */
 record FileSearch(List<String> wanted) {
-  private static final String ZSTD_MAGIC = "\u0028\u00b5\u002f\u00fd";
+  private static final String ZSTD_MAGIC = "(\u00b5/\u00fd";
 
   /** The files that have any, but for the audit logs. */
   List<String> in(Path folder) {

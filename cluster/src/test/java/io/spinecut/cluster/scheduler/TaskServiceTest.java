@@ -111,11 +111,14 @@ class TaskServiceTest {
             hasPaused.set(LockSupport.getBlocker(computing.join()) instanceof Condition);
           }
           needed.lock();
-          computing.complete(Thread.currentThread());
-          while (!cancelled.getAsBoolean() && !needed.hasQueuedThreads() && !hasPaused.get()) {
-            Thread.onSpinWait();
+          try {
+            computing.complete(Thread.currentThread());
+            while (!cancelled.getAsBoolean() && !needed.hasQueuedThreads() && !hasPaused.get()) {
+              Thread.onSpinWait();
+            }
+          } finally {
+            needed.unlock();
           }
-          needed.unlock();
           return new byte[0];
         };
     try (TaskService service = new TaskService(engine, 1);
