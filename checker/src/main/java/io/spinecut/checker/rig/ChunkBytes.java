@@ -14,6 +14,7 @@ public final class ChunkBytes {
   private static final long HEADER_3 = 0x3_6863_5053L;
 
   private static final long HEADER_4 = 0x4_6863_5053L;
+  private static final long HEADER_5 = 0x5_6863_5053L;
 
   /** An extent of format 4 has its start in the tile above so many bits of its offset. */
   private static final int OFFSET_BITS = 37;
@@ -53,7 +54,7 @@ public final class ChunkBytes {
     if (!(firstTile() instanceof Tile tile)) {
       return false;
     }
-    boolean hasTable = bytes.getLong(0) == HEADER_4;
+    boolean hasTable = hasTables();
     int salt = firstSalt();
     boolean planted = false;
     for (int column = 0; column < tile.columns; column++) {
@@ -66,7 +67,7 @@ public final class ChunkBytes {
 
   /** The salt of the first tile's parts, or 0 if they have none. */
   int firstSalt() {
-    return firstTile() instanceof Tile tile && bytes.getLong(0) == HEADER_4 && tile.columns > 0
+    return firstTile() instanceof Tile tile && hasTables() && tile.columns > 0
         ? bytes.getInt(tile.entries - Integer.BYTES)
         : 0;
   }
@@ -82,7 +83,7 @@ public final class ChunkBytes {
       return null;
     }
     var _ = varint();
-    boolean hasTable = bytes.getLong(0) == HEADER_4;
+    boolean hasTable = hasTables();
     int tileOrTable = varint();
     int header = hasTable ? synopsis + tileOrTable : synopsis;
     bytes.position(bytes.position() + (hasTable ? Integer.BYTES : 0));
@@ -120,9 +121,13 @@ public final class ChunkBytes {
     return false;
   }
 
+  /** Format 5 differs from 4 only inside the parts. */
+  private boolean hasTables() {
+    return bytes.getLong(0) == HEADER_4 || bytes.getLong(0) == HEADER_5;
+  }
+
   private boolean isChunk() {
-    return bytes.limit() >= Long.BYTES
-        && (bytes.getLong(0) == HEADER_3 || bytes.getLong(0) == HEADER_4);
+    return bytes.limit() >= Long.BYTES && (bytes.getLong(0) == HEADER_3 || hasTables());
   }
 
   private int indexStart() {

@@ -15,7 +15,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -58,9 +60,24 @@ public final class Execution {
 
   private static int reportUsage(ParameterException e, PrintStream err) {
     err.println("spinecut: " + e.getMessage());
-    UnmatchedArgumentException.printSuggestions(e, err);
+    transposed(e)
+        .ifPresentOrElse(
+            command -> err.println("Did you mean: " + command + "?"),
+            () -> UnmatchedArgumentException.printSuggestions(e, err));
     err.println("See '" + e.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
     return USAGE;
+  }
+
+  /** Picocli compares pairs of letters, which a swap spoils: it takes "qeury" for "purge". */
+  private static Optional<String> transposed(ParameterException e) {
+    if (!(e instanceof UnmatchedArgumentException unknown) || unknown.getUnmatched().isEmpty()) {
+      return Optional.empty();
+    }
+    int[] letters = unknown.getUnmatched().getFirst().chars().sorted().toArray();
+    return e.getCommandLine().getSubcommands().values().stream()
+        .filter(it -> Arrays.equals(it.getCommandName().chars().sorted().toArray(), letters))
+        .map(it -> it.getCommandSpec().qualifiedName())
+        .findFirst();
   }
 
   private static int report(Exception failure, PrintStream err) {
