@@ -47,7 +47,8 @@ class WritesTest(unittest.TestCase):
         held: list[Sent] = []
 
         def hold(request: Sent) -> bool:
-            if is_work := "?wait=" in request.path or request.method == "PUT":
+            appends = request.path.startswith("/v1/documents/") and "/append" in request.path
+            if is_work := "?wait=" in request.path or request.method == "PUT" or appends:
                 held.append(request)
             return is_work
 
