@@ -46,8 +46,10 @@ class ArrayChecksTest {
           "\n");
 
   private static final LocalDocument REGULAR = ingest(RECORDS, Format.JSONL, 9);
+
+  /** The census lists common names first, so these must be common to crowd the records' out. */
   private static final LocalDocument REGULAR_WITH_MANY_NAMES =
-      ingest("{" + MANY_NAMES + "}\n" + RECORDS, Format.JSONL, 9);
+      ingest(("{" + MANY_NAMES + "}\n").repeat(64) + RECORDS, Format.JSONL, 9);
 
   private static String repeated(int count, IntFunction<String> item, String separator) {
     return IntStream.range(0, count).mapToObj(item).collect(joining(separator));
