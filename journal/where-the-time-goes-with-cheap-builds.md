@@ -61,3 +61,47 @@ It took 28 core-hours.
 
 Since that run, prose has a word index, projections are guessed after an ingest and built three at once, and long tasks pause for light queries.
 What do those give on the same workload? And what is the p99 on set 10, which a model wrote without reading the engine, and which nobody has profiled? Each takes 30 machines.
+
+**On the unseen set the settled p99 is 5.7 s, and on the seen ones 0.73 s.** Every answer was right, and none was refused.
+
+The build is c0708c92, and the commands and sizes are as above. Set 10 had seed 4409. Each ran once, side by side on its own machines, which were AMD of family 25 and read memory at 24 to 26 GB/s. **Those are slower than the first run's,** so the two runs show no ratio.
+
+| Sets | Phase | Queries | Read a projection | Task ms a GB | p50 ms | p90 | p99 | Worst |
+|---|---|---|---|---|---|---|---|---|
+| 6 and 7, seen | first hour | 1,207 | 27 | 182 | 278 | 1,650 | **13,101** | 35,904 |
+| | settled | 1,146 | 323 | 55 | 110 | 277 | **733** | 9,761 |
+| 10, unseen | first hour | 1,212 | 3 | 262 | 627 | 4,871 | **19,669** | 27,541 |
+| | settled | 1,209 | 340 | 140 | 144 | 619 | **5,712** | 8,128 |
+
+- **733 ms is no gain over 1,538.** This time the ingest ended in the last 15 s, so only three dear queries met the new version. It compares with the first run's 560. That version's three projections then took 115 to 135 s, with no load. In set 10 no ingest ended.
+- **The first hour is worse than we guessed.** In set 10 the workers were 6% idle, and background tasks got 5% of their cores. Builds took up to 479 s, so the exchanges that they would end kept them from ending. The benchmark didn't wait for the guesses that follow an ingest. We can't tell how much of the rise from 5 s is the processors', and how much that of three builds at once or of letting light queries pass.
+- **Projections served too little of the unseen set.** Those that did serve cost 17 to 127 task ms a GB. These set the tail, and have not been profiled:
+
+| Form of set 10 | Read a projection | Task ms a GB | Supersteps | p50 ms |
+|---|---|---|---|---|
+| `join-readmissions` | 0 of 19 | 1,728 | 18 | 5,488 |
+| `clubs-with-most-starters` | 0 of 17, though one was built for it | 1,505 | 6 | 2,270 |
+| `members-with-many-pharmacies` | 9 of 30 | 1,031 | 22 | 2,593 |
+| `subjects-by-repository` | 0 of 14, likewise | 906 | 8 | 669 |
+| `join-cited-from-elsewhere` | 0 of 8 | 830 | 10 | 798 |
+| `late-goals-by-substitutes` | 0 of 12 | 597 | 2 | 579 |
+| `goals-from-corners` | 0 of 11 | 405 | 2 | 423 |
+
+We matched those two projections to their forms by rows and key. Set 10 counts as seen from here on.
+
+On the seen sets the tail is now scans: `largest-clades-of-a-mutation` at 489 task ms a GB, `greatest-divergence` 294, `heirs-of-a-mutation` 265, and `prior-art` 216, where the word index shows no gain.
+
+Set 10, settled:
+
+| Class | Queries | p50 ms | p99 | The limit's p50 | p99 | Task CPU ms a query | Of all task CPU |
+|---|---|---|---|---|---|---|---|
+| all | 1209 | 144 | 5,712 | 6.2 | 13.9 | 1,775 | 100% |
+| few keys | 979 | 130 | 1,126 | 6.1 | 7.8 | 961 | 44% |
+| text search | 65 | 151 | 1,452 | 6.3 | 6.5 | 860 | 3% |
+| many keys | 61 | 2,036 | 7,629 | 10.4 | 10.8 | 9,204 | 26% |
+| joins | 104 | 183 | 7,953 | 10.1 | 13.9 | 5,655 | 27% |
+
+All waits together: finished 20%, line 16%, tails 16%, computing 15%, core 11%, rows 9%, recording and HTTP 6%, sending 3%, parsing and combining 1%, planning 1%, pin and solving 1%.
+The tails: in line 54%, lost its core 28%, network or coordinator 7%, others' rows 6%, slower tasks 4%, tasks run again 1%. A tenth of the workers caused 27% of them.
+
+Both took 78 core-hours.
