@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ClusterUpdateTest {
   private static final int ROWS = 6_000;
+  private static final int UPLOAD_ID_LENGTH = 32;
   private static final String[] KEY = {"Idempotency-Key", "k"};
 
   private TestCluster cluster;
@@ -93,7 +94,8 @@ class ClusterUpdateTest {
 
     assertThat(cluster.heldFiles())
         .filteredOn(it -> !before.contains(uploadOf(it)) && !it.toString().contains("-drafts"))
-        .filteredOn(it -> !uploadOf(it).endsWith(Conventions.CONVERTED))
+        // Earlier tests' documents may be compacted meanwhile, under IDs that have a suffix.
+        .filteredOn(it -> uploadOf(it).length() == UPLOAD_ID_LENGTH)
         .extracting(it -> it.getFileName().toString().split("-", 2)[0])
         .containsExactlyInAnyOrder("chunk", "chunk", "chunk", "manifest", "manifest", "manifest");
   }
