@@ -66,3 +66,4 @@ Each was read by someone who hadn't written it.
 | `SchedulerTest.aQueryWhoseFirstTasksWereSlow…` | A query is heavy from 0.3 s a worker and not 1 s, so it has 240 ms of work within 500 ms, where it had 600 within 1,000 | **Looser by ratio.** It fails at 400 ms, the old ratio. It has no fault |
 | known/6 | Its expected failure became an assertion that three voters wait | The README keeps the row |
 | The storage simulation's `Appends` | The same sharing of versions | As strict, given the new rule: each append is in one version, once |
+| `ChunkBytes` | It plants faults in chunks of format 5 | As strict. The reader didn't check that format's layout |

@@ -18,7 +18,7 @@
 
 ## Choices
 
-**Rewrite all, or copy the untouched chunks.** Copying is faster, but a chunk's ranges and census aren't stored, so each would have to be read anyway. The rewrite is an update without edits. A compaction would have served too, but a version can have only four, and it keeps the old census. The commit keeps the version's number.
+**Rewrite all, or copy the untouched chunks.** Copying is faster, but a chunk's ranges and census aren't stored, so each would have to be read anyway. The rewrite is an update without edits. A compaction would have served too, but a version can have only four, and it keeps the old census. It switches as a compaction does, so the version keeps its number, and [an earlier backup finds it](bugs/purge-first-finds.md).
 
 **Results don't name their documents.** Aborting all open results would let any writer disturb every user. Tagging each with its documents would change every writer of shelves. So the purge notes the users who have read or written the document, and ends theirs.
 

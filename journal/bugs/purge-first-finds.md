@@ -9,6 +9,8 @@
 | A refused `--into` still quoted an erased value | The message is in an upload of the target | A purge clears the messages of all earlier refused uploads. Recording each upload's sources would spare the others' messages, but they hold no data |
 | A purge that was begun again left a reader's stored result | The second dropped the users that the first had found, from entries that it had since expired | It takes them over |
 
-**Open (purge/05).** A rewrite has an unrelated upload ID, and the old files go. So a backup of the catalog from before the purge restores that document without files. The rewrite's ID could follow from the version's, as a compaction's does.
+**A backup of the catalog from before a purge restored the kept version without files** (purge/05). The rewrite was an upload with an unrelated ID, and the old files went.
+That was a second way to give a version new files, beside the conversion, and it lacked the conversion's rule that the new ID follows from the old. So the rewrite is now a conversion, and the catalog's own command for it is gone.
+It has a suffix of its own, since a version can have only four compactions. `ClusterRecoveryTest.aBackupFromBeforeAPurge…` couldn't read the document before the fix.
 
 **Tests.** `aPurgeThatIsBegunAgain…`, `PurgeTest.aStalledPurge…` and `otherDocumentsKeepTheirResults…`. The tester's scripts showed each before the fix.

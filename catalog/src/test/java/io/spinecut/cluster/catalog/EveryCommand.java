@@ -100,6 +100,7 @@ final class EveryCommand {
 
   private void purge(String document) {
     append(document);
+    appendTogether(document);
     catalog.pin(query(prefix + "purged", document), LEASE);
     catalog.beginResult(prefix + "purged", USER, LEASE);
     takeTicket();
@@ -197,6 +198,19 @@ final class EveryCommand {
   private Upload begin(String document, String key, OptionalLong ifMatch) {
     uploads.add(catalog.beginUpload(USER, document, prefix + key, ifMatch, bytes(""), LEASE));
     return uploads.getLast();
+  }
+
+  private void appendTogether(String document) {
+    String base = catalog.resolve(document, 0, Duration.ZERO).getUploadId();
+    Upload first = begin(document, "append" + requests++, OptionalLong.empty());
+    Upload second = begin(document, "append" + requests++, OptionalLong.empty());
+    var joined = Command.Joined.newBuilder().setUploadId(second.getId()).setInfo(bytes("joined"));
+    catalog.commit(
+        first.getId(),
+        first.getAttempt(),
+        placement().toBuilder().setAppended(true).build(),
+        bytes(""),
+        new Catalog.Sharing(base, List.of(base), List.of(joined.build())));
   }
 
   private void append(String document) {

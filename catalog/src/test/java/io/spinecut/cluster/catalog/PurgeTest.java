@@ -3,7 +3,6 @@ package io.spinecut.cluster.catalog;
 import static io.spinecut.cluster.catalog.Samples.LEASE;
 import static io.spinecut.cluster.catalog.Samples.USER;
 import static io.spinecut.cluster.catalog.Samples.assertRefused;
-import static io.spinecut.cluster.catalog.Samples.begin;
 import static io.spinecut.cluster.catalog.Samples.beginPurge;
 import static io.spinecut.cluster.catalog.Samples.bytes;
 import static io.spinecut.cluster.catalog.Samples.endPurge;
@@ -22,6 +21,7 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemoryStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,13 +100,13 @@ class PurgeTest {
     String first = ingest(catalog, "doc").getUploadId();
     Version read = append(first, SECRET);
     beginPurge(catalog, "doc");
-    String late = begin(catalog, "doc", "").getId();
-    catalog.purge(Command.OnPurge.newBuilder().setDocument("doc").setRewrite(late).build());
     Version appended = append(first, bytes("clean"));
 
-    assertRefused("BASE_CHANGED", () -> commitRewrite(late, read));
+    assertRefused("BASE_CHANGED", () -> rewriteForPurge(catalog, read));
     Version anew = rewriteForPurge(catalog, "doc");
-    assertRefused("UPLOAD_CLOSED", () -> commitRewrite(late, anew));
+    assertThat(rewriteForPurge(catalog, appended)).isEqualTo(anew);
+    assertThat(catalog.uploadStates(List.of(Conventions.purged(read.getUploadId()))))
+        .containsOnly(Upload.State.ABORTED);
     Version next = append(anew.getUploadId(), bytes("clean"));
     endPurge(catalog, "doc");
 
@@ -124,12 +124,14 @@ class PurgeTest {
     Version next = ingest(catalog, "doc");
     Version last = append(next.getUploadId(), bytes("clean"));
 
-    assertRefused("PURGE_OVERTAKEN", () -> rewriteForPurge(catalog, "doc"));
+    // It changes the files, and removes nothing.
+    rewriteForPurge(catalog, "doc");
     assertRefused("PURGE_OVERTAKEN", () -> endPurge(catalog, "doc"));
     assertThat(catalog.versions("doc"))
         .extracting(Version::getNumber)
         .containsExactly(kept.getNumber(), next.getNumber(), last.getNumber());
 
+    append(Conventions.purged(last.getUploadId()), bytes("clean"));
     beginPurge(catalog, "doc");
     Version anew = rewriteForPurge(catalog, "doc");
     assertThat(endPurge(catalog, "doc").getStage()).isEqualTo(Purge.Stage.ENDED);
@@ -178,11 +180,6 @@ class PurgeTest {
     assertThat(endPurge(catalog, "doc").getStage()).isEqualTo(Purge.Stage.ENDED);
     assertThat(catalog.versions("doc")).containsExactly(latest);
     assertThat(catalog.uploadStates(List.of(old.getUploadId()))).containsOnly(Upload.State.DELETED);
-  }
-
-  private void commitRewrite(String id, Version base) {
-    catalog.commit(
-        id, 1, placement(), bytes(""), new Catalog.Sharing(base.getUploadId(), List.of()));
   }
 
   private Upload beginWithSecret() {

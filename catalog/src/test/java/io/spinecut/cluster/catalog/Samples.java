@@ -12,6 +12,7 @@ import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.List;
@@ -108,10 +109,12 @@ public final class Samples {
   }
 
   static Version rewriteForPurge(Catalog catalog, String document) {
-    String base = catalog.resolve(document, 0, Duration.ZERO).getUploadId();
-    String id = begin(catalog, document, "").getId();
-    catalog.purge(onPurge(document).setRewrite(id).build());
-    return catalog.commit(id, 1, placement(), bytes("anew"), new Catalog.Sharing(base, List.of()));
+    return rewriteForPurge(catalog, catalog.resolve(document, 0, Duration.ZERO));
+  }
+
+  static Version rewriteForPurge(Catalog catalog, Version base) {
+    var files = placement().toBuilder().setUploadId(Conventions.purged(base.getUploadId()));
+    return catalog.convert(base.getUploadId(), files.build(), bytes("anew"));
   }
 
   /** Takes its steps until it has ended, or waits for a rewrite. */

@@ -82,7 +82,11 @@ public final class Derivations implements AutoCloseable {
     }
 
     boolean isDryRun() {
-      return recipe instanceof Updating update && update.isDryRun();
+      return recipe instanceof Updating update && update.mode() == Updating.Mode.DRY_RUN;
+    }
+
+    boolean makesNoVersion() {
+      return recipe instanceof Updating update && update.mode() != Updating.Mode.NEW_VERSION;
     }
   }
 
@@ -108,7 +112,7 @@ public final class Derivations implements AutoCloseable {
 
   private record Job(
       Name name,
-      boolean isDryRun,
+      boolean makesNoVersion,
       Assembly assembly,
       WorkerCrew crew,
       CompletableFuture<Derivation.Outcome> outcome) {}
@@ -259,7 +263,7 @@ public final class Derivations implements AutoCloseable {
     Job job =
         new Job(
             name,
-            request.isDryRun(),
+            request.makesNoVersion(),
             assembly,
             new WorkerCrew(assembly, results, channels, request.user()),
             new CompletableFuture<>());
@@ -287,7 +291,9 @@ public final class Derivations implements AutoCloseable {
     Supplier<Derivation.Outcome> work = () -> Heap.within(() -> make(request, job));
     for (int tries = 1; ; tries++) {
       try {
-        return request.readsItsTarget() && !job.isDryRun ? job.assembly.inTurn(work) : work.get();
+        return request.readsItsTarget() && !request.isDryRun()
+            ? job.assembly.inTurn(work)
+            : work.get();
       } catch (SpinecutException e) {
         if (!(request.recipe() instanceof Updating) || !e.code().equals("BASE_CHANGED")) {
           throw e;
@@ -356,7 +362,7 @@ public final class Derivations implements AutoCloseable {
   private State await(Job job, long nanos) {
     try {
       Derivation.Outcome outcome = job.outcome.get(nanos, TimeUnit.NANOSECONDS);
-      if (job.isDryRun) {
+      if (job.makesNoVersion) {
         job.assembly.abort();
         return new Counted(outcome.origin().build(), outcome.hints());
       }

@@ -24,9 +24,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,22 +36,21 @@ import java.util.stream.IntStream;
 public final class Updating implements Recipe {
   private static final Spool.Limits SPOOL = new Spool.Limits(64, 8 << 20);
 
+  enum Mode {
+    NEW_VERSION,
+    DRY_RUN,
+    /** Gives the latest version new files. */
+    PURGE
+  }
+
   private final List<Query> listings;
   private final List<Object> identity;
-  private final boolean isDryRun;
+  private final Mode mode;
 
-  /** Present for a purge's rewrite. */
-  private final Optional<Consumer<String>> announcer;
-
-  private Updating(
-      List<Query> listings,
-      List<Object> identity,
-      boolean isDryRun,
-      Optional<Consumer<String>> announcer) {
+  private Updating(List<Query> listings, List<Object> identity, Mode mode) {
     this.listings = listings;
     this.identity = identity;
-    this.isDryRun = isDryRun;
-    this.announcer = announcer;
+    this.mode = mode;
   }
 
   /** Throws unless the text is an update. A dry run checks and counts, and stores nothing. */
@@ -61,13 +58,12 @@ public final class Updating implements Recipe {
     this(
         new UpdateQuery(text, parameters).listings(),
         List.of("update", text, HexFormat.of().formatHex(parameters.bytes()), isDryRun),
-        isDryRun,
-        Optional.empty());
+        isDryRun ? Mode.DRY_RUN : Mode.NEW_VERSION);
   }
 
-  /** Changes nothing, but writes every chunk anew. The announcer is told its upload's ID first. */
-  public static Updating rewritingAll(Consumer<String> announcer) {
-    return new Updating(List.of(), List.of("purge"), false, Optional.of(announcer));
+  /** Changes nothing, but writes every chunk anew. */
+  public static Updating rewritingAll() {
+    return new Updating(List.of(), List.of("purge"), Mode.PURGE);
   }
 
   @Override
@@ -80,8 +76,8 @@ public final class Updating implements Recipe {
     return listings;
   }
 
-  boolean isDryRun() {
-    return isDryRun;
+  Mode mode() {
+    return mode;
   }
 
   Derivation.Outcome run(
@@ -102,7 +98,7 @@ public final class Updating implements Recipe {
       spool.settle("sorting");
       Set<Integer> edited =
           IntStream.range(0, base.chunkCount())
-              .filter(chunk -> announcer.isPresent() || spool.input(chunk).getBytes() > 0)
+              .filter(chunk -> mode == Mode.PURGE || spool.input(chunk).getBytes() > 0)
               .boxed()
               .collect(Collectors.toSet());
       Revising.Performer performer =
@@ -125,13 +121,12 @@ public final class Updating implements Recipe {
               .setSourceVersion(versions.own().getNumber())
               .setDeleted(plan.deleted())
               .setReplaced(plan.replaced());
-      if (!isDryRun) {
+      if (mode != Mode.DRY_RUN) {
         crew.begin("writing", plan.revisions().size());
       }
-      if (announcer.isPresent()) {
-        announcer.get().accept(target.upload());
-        target.commitAnew(plan, performer);
-      } else if (!isDryRun) {
+      if (mode == Mode.PURGE) {
+        target.switchTo(plan, performer);
+      } else if (mode == Mode.NEW_VERSION) {
         target.commit(plan, origin.build(), performer);
       }
       return new Derivation.Outcome(origin, List.copyOf(hints));

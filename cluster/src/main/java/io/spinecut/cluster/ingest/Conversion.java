@@ -5,6 +5,7 @@ import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.ConvertedFiles.Held;
 import io.spinecut.cluster.ingest.proto.ConvertedGroup;
 import io.spinecut.cluster.storage.Backlog;
@@ -275,7 +276,7 @@ final class Conversion {
       keep(pile, stored);
       group.addReports(stored.product().getReport());
       advance(1);
-      throttle.spend(chunks.inputBytes(chunk));
+      throttle.spend(chunks.throttledBytes(chunk));
     }
     if (chunks.isRepeatable()) {
       byte[] content = Envelope.wrap(group.build());
@@ -308,7 +309,10 @@ final class Conversion {
    * can't switch yet.
    */
   private void note() {
-    peers.catalog().noteConversion(version.getUploadId(), Math.max(1, converted.get()));
+    // A purge shows nothing, since the background would then finish it as a compaction.
+    if (!Conventions.isPurged(upload)) {
+      peers.catalog().noteConversion(version.getUploadId(), Math.max(1, converted.get()));
+    }
   }
 
   private Version commit(List<Group> groups, FileName file, Manifest manifest) {
@@ -317,7 +321,7 @@ final class Conversion {
         Placement.newBuilder()
             .setUploadId(upload)
             .setChunkFormat(Backlog.formatOf(old, upload))
-            .setAppended(old.getAppended())
+            .setAppended(old.getAppended() && !Conventions.isPurged(upload))
             .addAllChunkGroups(chunkGroups(chunks.size()))
             .addAllGroups(groups)
             .build();

@@ -281,6 +281,10 @@ public final class Conversions implements AutoCloseable {
      */
     private void compact(Placement placement, boolean isDue) {
       String upload = placement.getUploadId();
+      if (Conventions.isPurged(Backlog.laterUploads(placement).getFirst())) {
+        // It has had all its compactions.
+        return;
+      }
       Document document = documents.get(upload);
       isWaiting |= document != null && !wereLatest.contains(upload);
       Aim aim =

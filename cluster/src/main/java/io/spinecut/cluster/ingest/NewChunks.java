@@ -9,7 +9,7 @@ import io.spinecut.tree.spine.Manifest;
 import java.util.List;
 
 /** What a {@link Conversion} writes. */
-sealed interface NewChunks permits ReformattedChunks, RepackedChunks {
+sealed interface NewChunks permits PurgedChunks, ReformattedChunks, RepackedChunks {
   /**
    * For each group, of which there is one at least: its preferred disks, and the bytes it replaces.
    */
@@ -20,8 +20,8 @@ sealed interface NewChunks permits ReformattedChunks, RepackedChunks {
   /** Whether every attempt writes the same, so that it can go on from another's checkpoints. */
   boolean isRepeatable();
 
-  /** About how many stored bytes a chunk is made from. */
-  long inputBytes(int chunk);
+  /** What a chunk counts against the limit on background work: about the bytes it is made from. */
+  long throttledBytes(int chunk);
 
   /** Has a worker write a chunk, and check it against what it was made from. */
   Product make(int chunk, Member worker, Target target);

@@ -24,7 +24,7 @@ record ReformattedChunks(StoredChunks old, List<Group> homes) implements NewChun
   }
 
   @Override
-  public long inputBytes(int chunk) {
+  public long throttledBytes(int chunk) {
     return old.manifest().chunkBytes(chunk);
   }
 

@@ -217,7 +217,7 @@ final class RepackedChunks implements NewChunks {
   }
 
   @Override
-  public long inputBytes(int chunk) {
+  public long throttledBytes(int chunk) {
     return sum(repacking.shares(rewrites.get(chunk)));
   }
 

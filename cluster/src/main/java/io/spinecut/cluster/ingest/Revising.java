@@ -3,13 +3,14 @@ package io.spinecut.cluster.ingest;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.RewriteRequest;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.VersionFiles;
-import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.error.SpinecutException;
@@ -76,40 +77,46 @@ public final class Revising {
     return services.peers().concurrency().map(tasks, width(), inspection);
   }
 
-  public void commit(Update plan, Origin origin, Performer performer) {
-    String segment = stored.version().getUploadId();
-    commit(plan, Optional.of(origin), performer, reports -> plan.finish(segment, reports));
-  }
-
-  /** The same for a plan that writes every chunk anew, and changes nothing. */
-  public void commitAnew(Update plan, Performer performer) {
-    commit(plan, VersionInfo.of(stored.version()).origin(), performer, plan::finishAnew);
-  }
-
-  public String upload() {
-    return upload.id();
-  }
-
   /** Each new chunk goes to the disks of the one whose place it takes. */
-  private void commit(
-      Update plan,
-      Optional<Origin> origin,
-      Performer performer,
-      Function<List<byte[]>, Manifest> manifest) {
-    List<List<Long>> homes = new ArrayList<>();
-    List<NewFiles.Maker> makers = new ArrayList<>();
-    for (UpdateTask task : plan.revisions()) {
-      homes.add(home(task));
-      makers.add(
-          maker(task, RewriteRequest.newBuilder().setNumber(makers.size()).build(), performer));
-    }
-    var finisher = new Finisher(services, manifests, upload, origin, home(0));
+  public void commit(Update plan, Origin origin, Performer performer) {
+    List<List<Long>> homes = plan.revisions().stream().map(this::home).toList();
+    var finisher = new Finisher(services, manifests, upload, Optional.of(origin), home(0));
     List<byte[]> reports =
-        finisher.addChunks(makers, homes, width()).stream().map(ByteString::toByteArray).toList();
-    Manifest after = manifest.apply(reports);
+        finisher.addChunks(makers(plan, performer), homes, width()).stream()
+            .map(ByteString::toByteArray)
+            .toList();
+    Manifest after = plan.finish(stored.version().getUploadId(), reports);
     requireWanted.run();
     var shared = new VersionFiles(services.peers(), stored.version(), after.sharedSegments());
     var _ = finisher.commit(after, SkippedLines.NONE, Optional.of(shared));
+  }
+
+  /**
+   * For a purge's plan, which writes every chunk anew and changes nothing. The base switches to the
+   * new files as it does to a compaction's, so a backup of the catalog from before finds them.
+   */
+  public void switchTo(Update plan, Performer performer) {
+    Version base = stored.version();
+    Placement old = services.peers().view().placement(base);
+    if (!old.getAppended()) {
+      // Another coordinator was quicker, or an ingest has replaced the document.
+      return;
+    }
+    String purged = Conventions.purged(base.getUploadId());
+    var found = ConvertedFiles.survey(services.peers(), List.of(old));
+    var conversion = new Conversion(services, manifests, base, old, purged, found, () -> false);
+    if (!conversion.adopt()) {
+      var _ = conversion.run(new PurgedChunks(stored, plan, makers(plan, performer)));
+    }
+  }
+
+  private List<NewFiles.Maker> makers(Update plan, Performer performer) {
+    List<NewFiles.Maker> makers = new ArrayList<>();
+    for (UpdateTask task : plan.revisions()) {
+      makers.add(
+          maker(task, RewriteRequest.newBuilder().setNumber(makers.size()).build(), performer));
+    }
+    return makers;
   }
 
   private NewFiles.Maker maker(UpdateTask task, RewriteRequest start, Performer performer) {

@@ -173,7 +173,7 @@ public final class Purger {
             document,
             Conventions.LATEST,
             OptionalLong.empty(),
-            Updating.rewritingAll(upload -> catalog.purge(on(document).setRewrite(upload).build())),
+            Updating.rewritingAll(),
             Delivery.direct(),
             () -> {});
     try {

@@ -64,7 +64,10 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
     return placement.getChunkFormat() < CHUNK_FORMAT;
   }
 
-  /** The IDs under which it may have been written anew. This release writes the first. */
+  /**
+   * The IDs under which it may have been written anew. A conversion or a compaction writes the
+   * first, unless that is a purge's.
+   */
   public static List<String> laterUploads(Placement placement) {
     String upload = placement.getUploadId();
     List<String> later = new ArrayList<>();
@@ -74,6 +77,7 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
       if (hasOlderFormat(placement) && !upload.endsWith(Conventions.COMPACTED)) {
         later.add(Conventions.converted(upload));
       }
+      later.add(Conventions.purged(upload));
       return later;
     }
     int oldest = Math.max(placement.getChunkFormat() + 1, Conventions.FIRST_CONVERTED_FORMAT);

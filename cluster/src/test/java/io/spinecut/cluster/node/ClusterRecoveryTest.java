@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.Samples;
 import io.spinecut.cluster.catalog.consensus.Voter;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.FreePorts;
@@ -17,6 +18,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -74,6 +76,41 @@ class ClusterRecoveryTest {
       cluster.start("c1", Map.of());
       TestCluster.await(() -> listed(catalog, "w1").getMachine().equals(worker.getMachine()));
       TestCluster.await(() -> listed(catalog, "q1").getRole() == Member.Role.COORDINATOR);
+    }
+  }
+
+  @Test
+  void aBackupFromBeforeAPurgeFindsTheRewrittenVersion() throws IOException {
+    try (TestCluster cluster = new TestCluster(dir);
+        Channels channels = new Channels(NodeIdentity.load(dir.resolve("secrets")))) {
+      NodeConfig config = cluster.config("c1", Map.of());
+      CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
+      ApiUser admin = cluster.admin("c1");
+      String kept = "{\"who\":\"kept\"}\n".repeat(20_000);
+      admin.send("PUT", "/v1/documents/doc?format=jsonl", kept + "{\"who\":0}").expect(201);
+      var erasure = Map.of("query", "delete node /json/_[last()]");
+      admin.post("/v1/documents/doc/update?wait=60000", erasure).expect(201);
+      voters.backup(dir.resolve("backup"));
+      String purge = "/v1/documents/doc/purge";
+      ApiUser.Reply reply = admin.send("POST", admin.ticketed(purge + "?wait=0"), "");
+      while (reply.status() == 202) {
+        reply = admin.send("POST", purge + "/wait?wait=60000", "");
+      }
+      reply.expect(200);
+
+      cluster.stop("c1");
+      Files.move(dir.resolve("c1"), dir.resolve("lost"));
+      Voter.restore(Node.voterConfig(config), dir.resolve("backup"));
+      cluster.start("c1", Map.of());
+      ApiUser fresh = cluster.admin("q1").withToken(voters.newAdminToken());
+      Catalog catalog = RemoteCatalog.connect(channels, config.catalogAddresses());
+      TestCluster.await(
+          () -> Conventions.isPurged(catalog.resolve("doc", 2, Duration.ZERO).getUploadId()));
+      TestCluster.await(() -> fresh.get("/v1/documents/doc").status() == 200);
+
+      assertThat(fresh.get("/v1/documents/doc/content?version=2").body()).isEqualTo(kept);
+      fresh.send("POST", "/v1/documents/doc/append?format=jsonl", kept).expect(201);
+      assertThat(fresh.get("/v1/documents/doc/content").body()).isEqualTo(kept + kept);
     }
   }
 

@@ -3,7 +3,6 @@ package io.spinecut.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.spinecut.cluster.catalog.state.Conventions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -145,7 +145,8 @@ public final class CatalogState {
 
   private static boolean convertsToNewest(Command.Convert convert) {
     String id = convert.getPlacement().getUploadId();
-    return id.equals(Conventions.converted(convert.getUploadId()));
+    return id.equals(Conventions.converted(convert.getUploadId()))
+        || Documents.isPurgeRewrite(convert);
   }
 
   private static boolean sharesFiles(Command command) {
@@ -428,7 +429,6 @@ public final class CatalogState {
       case COMMIT -> {
         Optional<Upload> upload = uploads.get(command.getCommit().getPlacement().getUploadId());
         upload.ifPresent(projections::checkCommit);
-        upload.ifPresent(purges::checkCommit);
         result.addVersions(uploads.commit(command.getCommit()));
         upload.filter(it -> !it.hasVersion()).ifPresent(purges::follow);
         projections.follow(result.getVersions(0));
@@ -461,6 +461,7 @@ public final class CatalogState {
       case GET_UPLOAD_STATES -> addUploadStates(command, result);
       case CONVERT -> {
         result.addVersions(documents.convert(command.getConvert()));
+        purges.followSwitch(result.getVersions(0));
         projections.follow(result.getVersions(0));
       }
       case GET_PLACEMENT ->

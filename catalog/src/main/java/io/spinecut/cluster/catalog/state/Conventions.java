@@ -39,6 +39,9 @@ public final class Conventions {
   /** Ends the ID of a conversion to version 3 of chunks. */
   public static final String FORMERLY_CONVERTED = suffix(FIRST_CONVERTED_FORMAT);
 
+  /** Ends the ID of a purge's rewrite. */
+  private static final String PURGED = "e" + CONVERTED_FORMAT;
+
   private static final int RANDOM_ID_LENGTH = 32;
 
   /** Each compaction of a version has a higher aim than the last, or frees what that one left. */
@@ -95,6 +98,15 @@ public final class Conventions {
         .toList();
   }
 
+  /** The ID of a purge's rewrite of an appended version, whatever compactions that has had. */
+  public static String purged(String uploadId) {
+    return uploadId.substring(0, Math.min(uploadId.length(), RANDOM_ID_LENGTH)) + PURGED;
+  }
+
+  public static boolean isPurged(String uploadId) {
+    return uploadId.length() > RANDOM_ID_LENGTH && uploadId.endsWith(PURGED);
+  }
+
   /**
    * Whether an upload ended only because its lease ran out, so that nobody has refused its key.
    * From format 7, that is the one ending whose revision isn't noted.
@@ -108,6 +120,9 @@ public final class Conventions {
   /** The IDs that a conversion with this ID may have started from. */
   static List<String> sources(String id) {
     String stem = id.substring(0, Math.max(0, id.length() - CONVERTED.length()));
+    if (isPurged(id)) {
+      return Stream.concat(Stream.of(stem), compactions(stem).stream()).toList();
+    }
     if (id.endsWith(CONVERTED)) {
       return List.of(stem, stem + FORMERLY_CONVERTED, stem + COMPACTED);
     }

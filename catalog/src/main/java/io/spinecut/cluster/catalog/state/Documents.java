@@ -402,22 +402,6 @@ final class Documents implements QueryVersions.Source {
     return current(version);
   }
 
-  /** Gives the latest version the files of an upload that shares none. */
-  Version replaceLatest(Upload upload, Command.Commit commit) {
-    String name = upload.getDocument();
-    Version old = document(name).getLatest();
-    Version version = old.toBuilder().setUploadId(upload.getId()).setInfo(commit.getInfo()).build();
-    placements.put(commit.getPlacement().toBuilder().setAppended(false).build());
-    uploads.put(
-        upload.toBuilder().setState(Upload.State.COMMITTED).setVersion(version).build(),
-        upload.getId());
-    versions.put(StringValue.of(upload.getId()), name, Table.ordered(version.getNumber()));
-    trim(document(name).toBuilder());
-    noteRetirement();
-    deleteUnlessHeld(uploads.get(old.getUploadId()).orElseThrow());
-    return current(version);
-  }
-
   /** Whether the latest version's files or manifest come in part from earlier versions. */
   boolean isLatestAppended(String name) {
     String id = document(name).getLatest().getUploadId();
@@ -454,11 +438,11 @@ final class Documents implements QueryVersions.Source {
     if (done.isPresent()) {
       return current(done.get().getVersion());
     }
+    if (Conventions.isPurged(id)) {
+      checkPurgeRewrite(request);
+    }
     Upload old =
-        uploads
-            .get(request.getUploadId())
-            .filter(this::isInUse)
-            .orElseThrow(() -> Refusals.notFound("NO_SUCH_VERSION", "The version is removed."));
+        uploads.get(request.getUploadId()).filter(this::isInUse).orElseThrow(Documents::removed);
     if (!request.hasPlacement()) {
       Placement placement = placements.get(old.getId()).orElseThrow();
       placements.put(
@@ -499,9 +483,35 @@ final class Documents implements QueryVersions.Source {
     }
   }
 
+  static boolean isPurgeRewrite(Command.Convert request) {
+    return request.getPlacement().getUploadId().equals(Conventions.purged(request.getUploadId()));
+  }
+
+  /** After a restore, a rewrite is found again whatever has been stored since. */
+  private void checkPurgeRewrite(Command.Convert request) {
+    Version old =
+        uploads.get(request.getUploadId()).map(Upload::getVersion).orElseThrow(Documents::removed);
+    if (old.getNumber() > timeline.epoch()) {
+      segments.checkBase(request.getUploadId(), document(old.getDocument()).getLatest());
+    }
+    if (request.getSharedCount() > 0
+        || request.getPlacement().getAppended()
+        || !placements.get(request.getUploadId()).orElseThrow(Documents::removed).getAppended()) {
+      throw SpinecutException.invalid(
+          "BAD_PLACEMENT", "A purge's rewrite replaces appended files, and shares none.");
+    }
+  }
+
+  private static SpinecutException removed() {
+    return Refusals.notFound("NO_SUCH_VERSION", "The version is removed.");
+  }
+
   private String convertedId(Command.Convert request) {
     Placement placement = request.getPlacement();
     int newest = timeline.isFormat7() ? Conventions.CONVERTED_FORMAT : Conventions.SHARING_FORMAT;
+    if (timeline.isFormat7() && isPurgeRewrite(request)) {
+      return placement.getUploadId();
+    }
     return timeline.isFormat6()
             && Conventions.compactions(request.getUploadId()).contains(placement.getUploadId())
         ? placement.getUploadId()
@@ -532,6 +542,7 @@ final class Documents implements QueryVersions.Source {
                 Conventions.converted(own, Conventions.SHARING_FORMAT)));
     oldestFirst.addAll(Conventions.compactions(own));
     oldestFirst.add(Conventions.converted(own));
+    oldestFirst.add(Conventions.purged(own));
     return (timeline.isGuarded() ? oldestFirst.reversed() : oldestFirst)
         .stream().filter(this::hasFiles).findFirst().map(id -> version(StringValue.of(id)));
   }

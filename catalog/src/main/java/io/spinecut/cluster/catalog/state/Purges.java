@@ -94,11 +94,6 @@ final class Purges {
             .orElseThrow(
                 () -> Refusals.notFound("NO_SUCH_PURGE", "No purge of '" + name + "' has begun."));
     checkNotOvertaken(purge);
-    if (command.hasRewrite()) {
-      Upload upload = uploads.existing(command.getRewrite());
-      uploadRecords.put(upload.toBuilder().setReplacesLatest(true).build(), upload.getId());
-      return purge;
-    }
     if (purge.getStage() == Purge.Stage.FILES && command.getFilesGone() == purge.getRevision()) {
       return purges.put(purge.toBuilder().setStage(Purge.Stage.RESULTS).build(), name);
     }
@@ -172,26 +167,20 @@ final class Purges {
     }
   }
 
-  /** Throws if the upload is a rewrite that no purge waits for any more. */
-  void checkCommit(Upload upload) {
-    if (!upload.getReplacesLatest() || upload.hasVersion()) {
-      return;
-    }
-    Purge purge = purges.get(upload.getDocument()).orElseThrow();
-    checkNotOvertaken(purge);
-    if (purge.getStage() != Purge.Stage.REWRITING) {
-      throw Refusals.conflict("UPLOAD_CLOSED", "The purge has no more need of this rewrite.");
-    }
-  }
-
   /** After an upload that was open has committed. */
   void follow(Upload upload) {
     String name = upload.getDocument();
-    if (upload.getReplacesLatest()) {
-      purges.put(cut(purges.get(name).orElseThrow().toBuilder()).build(), name);
-    } else if (purges.get(name).isPresent() && !documents.isLatestAppended(name)) {
+    if (purges.get(name).isPresent() && !documents.isLatestAppended(name)) {
       noteReplacement(name);
     }
+  }
+
+  /** After a switch to new files. Were the cut a later command, an append could come first. */
+  void followSwitch(Version switched) {
+    purges
+        .get(switched.getDocument())
+        .filter(it -> it.getStage() == Purge.Stage.REWRITING && !it.getOvertaken())
+        .ifPresent(it -> purges.put(cutIfSeparate(it.toBuilder()).build(), it.getDocument()));
   }
 
   private Purge.Builder advance(Purge.Builder purge) {

@@ -56,15 +56,19 @@ final class Segments {
 
   /** An append may name only what its base keeps in being. */
   void check(Command.Commit append, Version latest) {
-    if (!latest.getUploadId().equals(append.getBase())) {
-      throw SpinecutException.unavailable(
-          "BASE_CHANGED", "The version that was appended to is no longer the latest.");
-    }
+    checkBase(append.getBase(), latest);
     Set<String> kept = new HashSet<>(namedBy(append.getBase()));
     kept.add(append.getBase());
     if (!append.getSharedList().stream().allMatch(kept::remove)) {
       throw SpinecutException.invalid(
           "BAD_PLACEMENT", "An append names files that its base has not.");
+    }
+  }
+
+  void checkBase(String base, Version latest) {
+    if (!latest.getUploadId().equals(base)) {
+      throw SpinecutException.unavailable(
+          "BASE_CHANGED", "The version that was appended to is no longer the latest.");
     }
   }
 

@@ -263,10 +263,7 @@ final class Uploads {
     }
     Upload upload = openAttempt(known.getId(), commit.getAttempt());
     checkMatch(upload);
-    if (upload.getReplacesLatest() && commit.getSharedCount() > 0) {
-      throw SpinecutException.invalid("BAD_PLACEMENT", "A purge's rewrite shares no files.");
-    }
-    if (!commit.getBase().isEmpty() || commit.getSharedCount() > 0 || upload.getReplacesLatest()) {
+    if (!commit.getBase().isEmpty() || commit.getSharedCount() > 0) {
       documents.checkAppend(upload.getDocument(), commit);
     }
     placements.checkDurable(commit.getPlacement());
@@ -274,11 +271,7 @@ final class Uploads {
       placements.checkNoneDrains(commit.getPlacement());
     }
     checkJoined(upload, commit.getJoinedList());
-    Upload closed = close(upload, Upload.State.COMMITTED);
-    Version version =
-        closed.getReplacesLatest()
-            ? documents.replaceLatest(closed, commit)
-            : documents.add(closed, commit);
+    Version version = documents.add(close(upload, Upload.State.COMMITTED), commit);
     for (Command.Joined joined : commit.getJoinedList()) {
       Upload append = existing(joined.getUploadId());
       var own = version.toBuilder().setUser(append.getUser()).setInfo(joined.getInfo());
