@@ -62,6 +62,7 @@ class Result:
     """A finished query. `stats` is as the API gives it, as is a scalar date's `column_type`.
 
     `versions` has the name and number of its own version, and of those that it named.
+    `analysis` is the API's too, and only `Client.analyze` gives one.
     """
 
     id: str
@@ -72,6 +73,7 @@ class Result:
     stats: Json
     column_type: str = ""
     versions: tuple[tuple[str, int], ...] = ()
+    analysis: Json | None = None
 
     def _repr_html_(self) -> str:
         answer = self.answer
@@ -168,6 +170,7 @@ def read_result(reply: Json) -> Result:
         reply["stats"],
         reply.get("columnType", ""),
         tuple((read["document"], read["version"]) for read in reply.get("versions", [reply])),
+        reply.get("analysis"),
     )
 
 

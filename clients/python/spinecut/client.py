@@ -560,10 +560,34 @@ class Client:
         reply = self._cluster.send(Request("DELETE", _path("queries", id)))
         return bool(reply["state"] == "cancelled")
 
-    def explain(self, text: str, *, parameters: Parameters | None = None) -> str:
-        """The plan of a query, without running it."""
-        body: Json = {"query": text, "parameters": parameters} if parameters else {"query": text}
-        return str(self._cluster.send(_with_json("POST", "/v1/explain", to_json(body)))["plan"])
+    def explain(
+        self,
+        text: str,
+        *,
+        document: str | None = None,
+        parameters: Parameters | None = None,
+        verbose: bool = False,
+    ) -> str:
+        """The plan of a query, on a document's latest version or on any, without running it."""
+        given = {"query": text, "document": document, "parameters": parameters or None}
+        body = to_json({key: value for key, value in given.items() if value is not None})
+        path = "/v1/explain?verbose=true" if verbose else "/v1/explain"
+        return str(self._cluster.send(_with_json("POST", path, body))["plan"])
+
+    def analyze(
+        self,
+        document: str,
+        text: str,
+        *,
+        version: int | None = None,
+        parameters: Parameters | None = None,
+        projections: bool = True,
+    ) -> Result:
+        """Runs a query. `analysis["text"]` tells what each step took, and for which clauses."""
+        body = _body(document, text, version, parameters)
+        return _under(
+            None, lambda id: self._submit(id, body, projections=projections, analyze=True)
+        )
 
     def documents(self) -> list[Version]:
         """The latest version of each document."""
@@ -632,9 +656,11 @@ class Client:
         reuse: bool = True,
         hold: bool = False,
         projections: bool = True,
+        analyze: bool = False,
     ) -> Result:
         flags = {"store": "true" if store else None, "reuse": None if reuse else "false"}
         flags["projections"] = None if projections else "false"
+        flags["analyze"] = "true" if analyze else None
         path = _path("queries", id, hold="true" if hold else None, wait=_WAIT_MILLIS, **flags)
         request = _with_json("PUT", path, body)
         if timeout is not None:

@@ -199,6 +199,16 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(SpinecutError, "CANNOT_READ"):
             next(blocks)
 
+    def test_an_analysis_names_the_clauses(self) -> None:
+        self.client.ingest("analyzed", b"<r><a k='1'/><a k='2'/><a k='2'/></r>")
+        text = "count(//a[@k = 2])"
+        result = self.client.analyze("analyzed", text)
+        self.assertEqual(result.answer, 2)
+        assert result.analysis is not None
+        self.assertIn(text + "  -- counts: 2 rows", result.analysis["text"])
+        self.assertIn("[@k = 2]", self.client.explain(text, document="analyzed"))
+        self.assertIn("#1 = ", self.client.explain(text, verbose=True))
+
     def test_refusals_have_codes(self) -> None:
         with self.assertRaisesRegex(SpinecutError, "NO_SUCH_DOCUMENT"):
             self.client.scalar("absent", "1")

@@ -105,6 +105,11 @@ class DataModelTest {
     assertThat(shell().error(2, "query", "dated", sum, "--as-of", "yesterday"))
         .contains("takes a date");
 
+    assertThat(shell().output("explain", "--analyze", "dated", sum))
+        .containsSubsequence("2 supersteps", "pass 1 over the document", sum + "  -- aggregates");
+    assertThat(shell().output("explain", "--verbose", "dated", sum)).contains("#1 = ");
+    assertThat(shell().error(2, "explain", "--analyze", sum)).contains("eval --analyze");
+
     String[] again = {"query", "dated", sum, "--as-of", "2999-01-01", "--id", "dated"};
     assertThat(shell().output(again).strip()).isEqualTo("6");
     shell().output("ingest", "dated", file, file, file);

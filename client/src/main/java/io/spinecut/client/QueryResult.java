@@ -52,6 +52,17 @@ public record QueryResult(JsonObject json) {
     return json.object("stats").texts("projections");
   }
 
+  /**
+   * For the result of {@link SpinecutClient#analyze}: what each step took, and for which clauses.
+   * Its {@code text} is the whole report.
+   */
+  public JsonObject analysis() {
+    if (!json.has("analysis")) {
+      throw new IllegalStateException("query " + id() + " was not analyzed");
+    }
+    return json.object("analysis");
+  }
+
   public Stats stats() {
     JsonObject stats = json.object("stats");
     return new Stats(

@@ -301,8 +301,20 @@ public final class SpinecutClient {
 
   /** The same, with values for its external variables. */
   public String explain(String document, String query, Map<String, ?> parameters) {
-    QueryRequest request = QueryRequest.of(document, query).withParameters(parameters);
-    return transport.call(new Request("POST", "explain").json(body(request))).text("plan");
+    return explain(document, query, parameters, false);
+  }
+
+  /** The same, or if {@code verbose} the plan's operators in place of the query's clauses. */
+  public String explain(String document, String query, Map<String, ?> parameters, boolean verbose) {
+    QueryRequest asked = QueryRequest.of(document, query).withParameters(parameters);
+    Request request = new Request("POST", "explain").json(body(asked));
+    return transport.call(verbose ? request.parameter("verbose", true) : request).text("plan");
+  }
+
+  /** Runs a query, never reusing an answer, and gives it with its {@link QueryResult#analysis}. */
+  public QueryResult analyze(QueryRequest query, Consumer<Progress> progress) {
+    return submit(
+        query, new Request("PUT", "queries", query.id()).parameter("analyze", true), progress);
   }
 
   /** The text of a version, or of the latest. If the reply breaks off, it goes on elsewhere. */

@@ -31,6 +31,10 @@ public final class ProjectedQuery {
         result.stringKind());
   }
 
+  public String outline(Layout projection) {
+    return rewritten.outline(projection);
+  }
+
   public String explain(Layout projection) {
     return rewritten.explain(projection);
   }

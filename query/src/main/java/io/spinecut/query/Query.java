@@ -4,10 +4,13 @@ import io.spinecut.query.analyze.Advice;
 import io.spinecut.query.analyze.ColumnTypes;
 import io.spinecut.query.analyze.Misreading;
 import io.spinecut.query.analyze.NameSearch;
+import io.spinecut.query.engine.Attribution;
 import io.spinecut.query.engine.Driver;
 import io.spinecut.query.engine.Explanation;
 import io.spinecut.query.engine.KeptOutputs;
+import io.spinecut.query.engine.Outline;
 import io.spinecut.query.engine.Plan;
+import io.spinecut.query.engine.Trace;
 import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.group.CarefulPairs;
 import io.spinecut.query.logical.Expr;
@@ -30,6 +33,7 @@ import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
+import io.spinecut.query.physical.Provenance;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection;
 import io.spinecut.query.projection.ProjectionRewrite;
@@ -84,8 +88,13 @@ public final class Query {
 
   private static final Planner PLANNER = new Planner();
 
-  /** The plan of this query on one version, bound to its arguments, and what workers are sent. */
-  private record Prepared(Plan plan, byte[] recipe, byte[] question, List<String> hints) {}
+  /**
+   * The plan of this query on one version, bound to its arguments, and what workers are sent.
+   *
+   * @param unbound the same plan as all queries of its form have it
+   */
+  private record Prepared(
+      Plan plan, Plan unbound, byte[] recipe, byte[] question, List<String> hints) {}
 
   /** How a run treats its groups. */
   private enum Tactic {
@@ -119,6 +128,21 @@ public final class Query {
       List<Integer> doubted) {
     Attempt(SetPlan sets, boolean general, Tactic tactic, @Nullable Query lazier) {
       this(sets, general, tactic, lazier, Scrutiny.NONE, List.of());
+    }
+
+    /** Why the query gave up an earlier attempt for this one. */
+    String reasonAfter(Attempt earlier) {
+      if (tactic.ranksFirst() != earlier.tactic.ranksFirst()) {
+        return tactic.ranksFirst()
+            ? "the page shows few of the groups, so it ranks them before it computes the rest"
+            : "ranking the groups first has met a limit";
+      }
+      if (tactic != earlier.tactic) {
+        return "the groups could not be finished within each task";
+      }
+      return sets != earlier.sets
+          ? "a key is hot or has several values, or a set or a string is too large for that plan"
+          : "a value has failed a check, and only a more careful plan tells if that is an error";
     }
 
     Attempt with(SetPlan other) {
@@ -249,11 +273,33 @@ public final class Query {
     return accepted.searchesText();
   }
 
-  /** The most that the query takes, on any document. */
+  /** The operators of the longest first plan that any document gets. */
   public String explain() {
+    return describeForAnyDocument(plan -> Explanation.of(plan.bind(form.arguments())));
+  }
+
+  /** The same plan by the clauses of the text. */
+  public String outline() {
+    Provenance provenance = new Provenance();
+    return provenance.during(
+        () -> describeForAnyDocument(plan -> Outline.of(attribution(plan, provenance))));
+  }
+
+  public String outline(Layout layout) {
+    Provenance provenance = new Provenance();
+    Prepared prepared =
+        provenance.during(() -> prepare(layout, Page.FIRST, Scrutiny.NONE, false, false));
+    return Outline.of(attribution(prepared.unbound, provenance));
+  }
+
+  private Attribution attribution(Plan unbound, Provenance provenance) {
+    return new Attribution(unbound, provenance, form.places(), source);
+  }
+
+  private String describeForAnyDocument(Function<Plan, String> describe) {
     return Guarding.closest(guarding -> {
-      Plan plan = forAnyDocument(guarding).bind(form.arguments());
-      return guarding == Guarding.EXACT ? Explanation.of(plan) : Explanation.ofLoosened(plan);
+      String text = describe.apply(forAnyDocument(guarding));
+      return guarding == Guarding.EXACT ? text : Explanation.loosened(text);
     });
   }
 
@@ -339,12 +385,17 @@ public final class Query {
       int earlierSupersteps) {
     Set<Attempt> tried = new HashSet<>();
     int supersteps = earlierSupersteps;
+    Trace trace = Trace.current();
+    Attempt earlier = null;
     for (Attempt attempt = new Attempt(sets, false, Tactic.SETTLING, null); tried.add(attempt); ) {
       Query query = new Query(attempt.lazier == null ? this : attempt.lazier, attempt.sets, kept);
+      if (trace != null && earlier != null) {
+        trace.startAgain(attempt.reasonAfter(earlier));
+      }
+      earlier = attempt;
       try {
-        Prepared prepared =
-            query.prepare(
-                layout, page, attempt.scrutiny, attempt.general, attempt.tactic.ranksFirst());
+        Provenance provenance = trace == null ? null : new Provenance();
+        Prepared prepared = query.prepare(layout, page, attempt, provenance);
         Driver driver =
             new Driver(
                 prepared.plan,
@@ -354,6 +405,9 @@ public final class Query {
                 supersteps,
                 attempt.tactic.settles(),
                 attempt.tactic != Tactic.NEVER_RANKING);
+        if (trace != null && provenance != null) {
+          trace.follow(driver, query.attribution(prepared.unbound, provenance), layout);
+        }
         try (driver) {
           if (kept == null) {
             driver.run();
@@ -562,6 +616,13 @@ public final class Query {
     return DeepStack.run(isDeep, () -> plan(layout, page, scrutiny, general, ranksFirst));
   }
 
+  private Prepared prepare(
+      Layout layout, Page page, Attempt attempt, @Nullable Provenance provenance) {
+    Supplier<Prepared> planner =
+        () -> prepare(layout, page, attempt.scrutiny, attempt.general, attempt.tactic.ranksFirst());
+    return provenance == null ? planner.get() : provenance.during(planner);
+  }
+
   private void requireDocuments(Layout layout) {
     // Without a set, random() takes the document's name to be empty.
     if (layout instanceof DocumentSet ? !namesDocuments() : accepted.plan().namesDocuments()) {
@@ -587,8 +648,10 @@ public final class Query {
     List<Misreading> misreadings = new ArrayList<>(misreadings(advice, layout));
     misreadings.addAll(inquiries);
     NameSearch search = misreadings.isEmpty() ? null : NameSearch.of(misreadings);
+    // A plan that is kept doesn't know which expressions its operators were made for.
+    Planner planner = Provenance.isRecording() ? new Planner() : PLANNER;
     Recipe recipe =
-        PLANNER.plan(
+        planner.plan(
             form,
             accepted,
             layout,
@@ -601,6 +664,7 @@ public final class Query {
     Shelf shelf = givesScalar() ? null : page.shelf();
     return new Prepared(
         recipe.plan().bind(shelf == null ? arguments : arguments.with(shelf)),
+        recipe.plan(),
         recipe.bytes(
             PLANNER.numberOf(layout), arguments, shelf == null ? new byte[0] : shelf.address()),
         kept == null ? new byte[0] : recipe.question(arguments),

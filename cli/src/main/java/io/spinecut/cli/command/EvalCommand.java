@@ -12,6 +12,9 @@ import io.spinecut.formats.LocalSet;
 import io.spinecut.formats.input.Reading;
 import io.spinecut.query.LocalExecutor;
 import io.spinecut.query.Query;
+import io.spinecut.query.engine.Analysis;
+import io.spinecut.query.engine.Trace;
+import io.spinecut.query.model.Page;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
@@ -54,6 +57,9 @@ final class EvalCommand extends BaseCommand {
 
   @Option(names = "--explain", description = "Show the plan for this file instead of the answer.")
   boolean explain;
+
+  @Option(names = "--analyze", description = "Run it, and show what each step took instead.")
+  boolean analyze;
 
   @Option(
       names = "--doc",
@@ -106,11 +112,17 @@ final class EvalCommand extends BaseCommand {
   }
 
   private void answer(Query query, LocalSet read) throws IOException {
-    if (explain) {
-      terminal.println(query.explain(read.layout()).stripTrailing());
+    if (explain && !analyze) {
+      terminal.println(query.outline(read.layout()).stripTrailing());
       return;
     }
     var executor = new LocalExecutor(read.chunks());
+    if (analyze) {
+      Trace trace = new Trace(() -> Analysis.Cost.NONE);
+      var _ = trace.during(() -> query.run(read.layout(), Page.FIRST, executor));
+      terminal.println(trace.analysis().text().stripTrailing());
+      return;
+    }
     new LocalAnswer(terminal, rows, page -> query.run(read.layout(), page, executor))
         .print(query.givesScalar());
   }

@@ -2,13 +2,11 @@ package io.spinecut.cli.command;
 
 import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.AnswerPrinter;
-import io.spinecut.cli.output.Meter;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Answer;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.Ids;
-import io.spinecut.client.Progress;
 import io.spinecut.client.QueryRequest;
 import io.spinecut.client.QueryResult;
 import io.spinecut.client.SpinecutClient;
@@ -16,7 +14,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,7 +28,7 @@ import picocli.CommandLine.Parameters;
       "  spinecut query forum '//post[@author = \"ada\"]' --limit 20 --output csv",
       "  spinecut query forum - < fold.xq"
     })
-final class QueryCommand extends ClientCommand {
+final class QueryCommand extends QueryingCommand {
   private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(5);
 
   @Parameters(index = "0", paramLabel = "NAME", description = "The document.")
@@ -180,46 +177,11 @@ final class QueryCommand extends ClientCommand {
     rows.remarkOn(first.total(), terminal);
   }
 
-  /** Shows the progress of some work, and calls it off if the process is told to end meanwhile. */
-  private <T> T await(Function<Consumer<Progress>, T> work, Runnable callOff) {
-    AtomicBoolean waiting = new AtomicBoolean(true);
-    Meter meter = Meter.ofTasks(terminal);
-    Runnable onExit =
-        () -> {
-          if (waiting.get()) {
-            meter.close();
-            callOff.run();
-          }
-        };
-    Thread hook = new Thread(onExit, "cancel");
-    Runtime.getRuntime().addShutdownHook(hook);
-    try (meter) {
-      return work.apply(progress -> show(meter, progress));
-    } finally {
-      waiting.set(false);
-    }
-  }
-
   static void release(ClientSettings settings, String queryId) {
     try {
       new SpinecutClient(settings.withPatience(RELEASE_PATIENCE)).release(queryId);
     } catch (ApiException e) {
       // The rows are deleted in an hour all the same.
-    }
-  }
-
-  private static void show(Meter meter, Progress progress) {
-    String stage = progress.queued() ? "queued" : "superstep " + progress.superstep();
-    meter.update(progress.doneTasks(), Math.max(1, progress.tasks()), stage);
-  }
-
-  private void cancel(ClientSettings settings, String queryId) {
-    try {
-      String state =
-          new SpinecutClient(settings.withPatience(Duration.ofSeconds(2))).cancel(queryId);
-      terminal.err().println("spinecut: query " + queryId + " is " + state);
-    } catch (ApiException e) {
-      terminal.err().println("spinecut: could not cancel " + queryId + ": " + e.getMessage());
     }
   }
 }

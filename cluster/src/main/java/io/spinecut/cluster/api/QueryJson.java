@@ -67,6 +67,9 @@ final class QueryJson {
     if (!outcome.getColumnType().isEmpty()) {
       body.put("columnType", Json.word(Column.Type.valueOf(outcome.getColumnType())));
     }
+    if (!outcome.getAnalysis().isEmpty()) {
+      body.putRawValue("analysis", new RawValue(outcome.getAnalysis()));
+    }
     ArrayNode hints = body.putArray("hints");
     outcome.getHintsList().forEach(hints::add);
     List<SuperstepStats> timeline = outcome.getTimelineList();

@@ -116,7 +116,8 @@ public final class QueryRoutes {
             Requests.flag(context, "reuse", true),
             Requests.flag(context, "projections", true),
             Requests.declaredBytes(context),
-            caller.documents());
+            caller.documents(),
+            Requests.flag(context, "analyze"));
     Guard.audit(context, "document", request.document());
     Guard.audit(context, "query", request.text());
     Intake.arrive(context);
@@ -170,6 +171,7 @@ public final class QueryRoutes {
   private void explain(Context context, Caller caller) throws IOException {
     JsonNode body = Requests.body(context, "query", "document", Requests.PARAMETERS);
     Query query = queries.plan(caller.user(), text(body), Requests.queryParameters(body));
+    boolean verbose = Requests.flag(context, "verbose");
     String plan;
     if (body.hasNonNull("document")) {
       QueryEntry asked =
@@ -183,12 +185,18 @@ public final class QueryRoutes {
       plan =
           projections
               .choose(query, versions.own(), layout)
-              .map(it ->
-                  "from the projection %s:\n%s"
-                      .formatted(it.name().id(), it.query().explain(manifests.load(it.build()))))
-              .orElseGet(() -> query.explain(layout));
+              .map(it -> {
+                Layout build = manifests.load(it.build());
+                return it.describe()
+                    + "\n"
+                    + (verbose ? it.query().explain(build) : it.query().outline(build));
+              })
+              .orElseGet(() ->
+                  (verbose ? query.explain(layout) : query.outline(layout))
+                      + projections.whyNone(query, versions.own(), layout)
+                      + "\n");
     } else {
-      plan = query.explain();
+      plan = verbose ? query.explain() : query.outline();
     }
     Json.reply(context, 200, Json.object().put("plan", plan));
   }

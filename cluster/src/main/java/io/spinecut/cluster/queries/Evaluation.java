@@ -9,7 +9,9 @@ import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.cluster.scheduler.Failures;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Query;
+import io.spinecut.query.engine.Analysis;
 import io.spinecut.query.engine.KeptOutputs;
+import io.spinecut.query.engine.Trace;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
@@ -31,6 +33,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one page of one query on its versions. It knows nothing of the ledger. */
@@ -56,6 +59,7 @@ final class Evaluation {
   /** That of its versions, and then that of a projection if it reads one. */
   private final List<ClusterExecutor> executors = new CopyOnWriteArrayList<>();
 
+  private volatile boolean analyzes;
   private volatile boolean passes;
   private volatile boolean hasExchanged;
 
@@ -100,7 +104,14 @@ final class Evaluation {
 
   /** The same, not yet started. */
   Evaluation afresh() {
-    return new Evaluation(key, query, projects, page, versions, method, shortcut);
+    return new Evaluation(key, query, projects, page, versions, method, shortcut)
+        .analyzing(analyzes);
+  }
+
+  /** Says, before it starts, whether its outcome is to have an analysis. */
+  Evaluation analyzing(boolean wanted) {
+    analyzes = wanted;
+    return this;
   }
 
   boolean reads(QueryVersions other) {
@@ -254,8 +265,17 @@ final class Evaluation {
     QueryOutcome.Builder built = QueryOutcome.newBuilder().setEngine(Outcomes.ENGINE);
     try {
       // A pattern that is applied to a parameter alone runs here, and not in a task.
-      Query.Result result =
-          Cancellation.computing(outcome::isDone, () -> method.get(page, run, outcome::isDone));
+      Supplier<Query.Result> answer =
+          () ->
+              Cancellation.computing(outcome::isDone, () -> method.get(page, run, outcome::isDone));
+      Query.Result result;
+      if (analyzes) {
+        Trace trace = new Trace(this::cost);
+        result = trace.during(answer);
+        built.setAnalysis(AnalysisJson.encode(trace.analysis(), projection.describe()));
+      } else {
+        result = answer.get();
+      }
       built
           .setAnswer(
               key.laterPage() == null
@@ -279,6 +299,14 @@ final class Evaluation {
       built.setFailure(Failures.encode(e));
     }
     return built.addAllTimeline(timeline()).build();
+  }
+
+  private Analysis.Cost cost() {
+    List<SuperstepStats> timeline = timeline();
+    return new Analysis.Cost(
+        timeline.stream().mapToLong(SuperstepStats::getTasks).sum(),
+        timeline.stream().mapToLong(SuperstepStats::getTaskNanos).sum(),
+        timeline.stream().mapToLong(SuperstepStats::getSummaryBytes).sum());
   }
 
   private static SpinecutException stopped() {

@@ -45,6 +45,16 @@ final class Outcomes {
     return asked.toBuilder().setOptions(options.toByteString()).build();
   }
 
+  /** Has whichever coordinator runs a request record what it does. */
+  static QueryEntry analyzed(QueryEntry asked) {
+    QueryOptions options = optionsOf(asked).toBuilder().setAnalyze(true).build();
+    return asked.toBuilder().setOptions(options.toByteString()).build();
+  }
+
+  static boolean wantsAnalysis(QueryEntry entry) {
+    return optionsOf(entry).getAnalyze();
+  }
+
   static boolean allowsProjections(QueryEntry entry) {
     return !optionsOf(entry).getSourceOnly();
   }
@@ -87,6 +97,9 @@ final class Outcomes {
       QueryOutcome.Builder brief = outcome.toBuilder();
       brief.getTimelineBuilderList().forEach(SuperstepStats.Builder::clearWorkers);
       bytes = Envelope.wrap(brief.build());
+      if (bytes.length > Conventions.MAX_ANSWER_BYTES && !outcome.getAnalysis().isEmpty()) {
+        bytes = Envelope.wrap(brief.setAnalysis(AnalysisJson.CROWDED_OUT).build());
+      }
     }
     return ByteString.copyFrom(bytes);
   }

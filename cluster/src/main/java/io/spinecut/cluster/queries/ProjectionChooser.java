@@ -10,6 +10,7 @@ import io.spinecut.cluster.catalog.state.ProjectionName;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.query.ProjectedQuery;
 import io.spinecut.query.Query;
+import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection;
 import io.spinecut.tree.Layout;
 import java.time.Duration;
@@ -30,7 +31,13 @@ public final class ProjectionChooser {
   private static final Duration SHUNNED = Duration.ofSeconds(30);
 
   /** A build, and the query as it runs there. */
-  public record Choice(ProjectionName name, Version build, ProjectedQuery query) {}
+  public record Choice(ProjectionName name, Version build, ProjectedQuery query) {
+    public String describe() {
+      Definition definition = ProjectionChooser.describe(build).definition();
+      return "from the projection %s, of %s by %s"
+          .formatted(name.id(), definition.rowsText(), definition.keyText());
+    }
+  }
 
   /** What a query has to read, in rows and then in bytes. */
   private static final Comparator<ProjectionEntry> SMALLEST_FIRST =
@@ -73,6 +80,44 @@ public final class ProjectionChooser {
   /** Empty if the source is to be read. */
   public Optional<Choice> choose(Query query, Version version, Layout layout) {
     return match(known(version), query, version, layout).filter(it -> isBest(it, query, version));
+  }
+
+  /** Why {@link #choose} gives none. */
+  public String whyNone(Query query, Version version, Layout layout) {
+    List<ProjectionEntry> known = known(version);
+    return match(known, query, version, layout)
+        .map(this::whyPassedOver)
+        .orElseGet(() -> whyNoneMatches(known, query, version));
+  }
+
+  String whyPassedOver(Choice match) {
+    return "no projection: "
+        + match.name.id()
+        + (isShunned(match.build)
+            ? " has just failed, and is left alone for a while"
+            : " could answer, but the document itself was quicker for queries of this form");
+  }
+
+  static String whyNoneMatches(List<ProjectionEntry> known, Query query, Version version) {
+    if (query.namesDocuments()) {
+      return "no projection: none serves a query that uses documents' names or random()";
+    }
+    List<String> built =
+        known.stream()
+            .filter(it -> it.getSourceVersion() == version.getNumber())
+            .map(ProjectionEntry::getId)
+            .toList();
+    String reason =
+        built.isEmpty()
+            ? "none is built for this version"
+            : "none of those built (%s) has its key and all that it reads"
+                .formatted(String.join(", ", built));
+    return "no projection: "
+        + query.wantedProjections().stream()
+            .findFirst()
+            .map(
+                it -> "%s. It wants one of %s by %s".formatted(reason, it.rowsText(), it.keyText()))
+            .orElse(reason + ", and a query of this form asks for none");
   }
 
   List<ProjectionEntry> known(Version version) {

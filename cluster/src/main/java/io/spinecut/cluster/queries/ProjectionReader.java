@@ -32,11 +32,12 @@ final class ProjectionReader {
   private final Query query;
   private final Version version;
   private final List<ProjectionEntry> known;
-  private final boolean isMatched;
+  private final @Nullable Choice match;
   private final Function<Version, Evaluator.Opened> opener;
   private final BooleanSupplier isStopped;
   private final long startNanos = System.nanoTime();
   private @Nullable Choice choice;
+  private boolean hasFallenBack;
   private Evaluator.@Nullable Opened opened;
 
   /** Without a chooser it reads nothing. */
@@ -53,9 +54,7 @@ final class ProjectionReader {
     this.opener = opener;
     this.isStopped = isStopped;
     known = chooser == null ? List.of() : chooser.known(version);
-    Choice match =
-        chooser == null ? null : chooser.match(known, query, version, layout).orElse(null);
-    isMatched = match != null;
+    match = chooser == null ? null : chooser.match(known, query, version, layout).orElse(null);
     if (chooser != null && match != null && chooser.isBest(match, query, version)) {
       choice = match;
     }
@@ -76,6 +75,7 @@ final class ProjectionReader {
         throw e;
       }
       choice = null;
+      hasFallenBack = true;
       boolean isFault =
           !(e instanceof SpinecutException it && it.kind() == SpinecutException.Kind.INVALID);
       if (isFault) {
@@ -108,7 +108,7 @@ final class ProjectionReader {
     }
     boolean readGuess =
         known.stream().anyMatch(it -> ProjectionChooser.isGuess(it) && read().contains(it.getId()));
-    if (!isMatched || readGuess) {
+    if (match == null || readGuess) {
       chooser.noteUnserved(
           new UnservedQuery(query, version, known, timeline, exchanged, readGuess));
     }
@@ -127,6 +127,21 @@ final class ProjectionReader {
       LOG.debug("a trial of {} ended early: {}", version.getDocument(), e.toString());
       return OptionalLong.empty();
     }
+  }
+
+  /** Which projection has answered, or why none. */
+  String describe() {
+    if (chooser == null) {
+      return "no projection: they are turned off for this query";
+    }
+    if (match == null) {
+      return ProjectionChooser.whyNoneMatches(known, query, version);
+    }
+    if (hasFallenBack) {
+      return "no projection: it began on %s, met an error there, and started again on the document"
+          .formatted(match.name().id());
+    }
+    return choice != null ? choice.describe() : chooser.whyPassedOver(match);
   }
 
   /** The IDs of those that have answered. */

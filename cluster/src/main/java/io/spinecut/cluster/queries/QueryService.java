@@ -50,6 +50,7 @@ public final class QueryService implements AutoCloseable {
    * @param projections whether it may read any
    * @param bytes what it took as it was sent, or 0 if that is unknown
    * @param visible a glob of the documents that the caller may read, or empty for all
+   * @param analyze whether the outcome tells what each clause took. It is then never reused
    */
   public record Request(
       String document,
@@ -64,7 +65,40 @@ public final class QueryService implements AutoCloseable {
       boolean reuse,
       boolean projections,
       long bytes,
-      String visible) {
+      String visible,
+      boolean analyze) {
+    /** One that isn't analyzed. */
+    public Request(
+        String document,
+        long version,
+        OptionalLong asOf,
+        String text,
+        Parameters parameters,
+        int limit,
+        Duration timeout,
+        @Nullable Storing storing,
+        boolean hold,
+        boolean reuse,
+        boolean projections,
+        long bytes,
+        String visible) {
+      this(
+          document,
+          version,
+          asOf,
+          text,
+          parameters,
+          limit,
+          timeout,
+          storing,
+          hold,
+          reuse,
+          projections,
+          bytes,
+          visible,
+          false);
+    }
+
     Request withLimit(int rows) {
       return new Request(
           document,
@@ -79,7 +113,8 @@ public final class QueryService implements AutoCloseable {
           reuse,
           projections,
           bytes,
-          visible);
+          visible,
+          analyze);
     }
   }
 
@@ -167,7 +202,8 @@ public final class QueryService implements AutoCloseable {
             .setOptions(Outcomes.options(request.limit(), request.parameters()))
             .build();
     QueryEntry dated = Outcomes.asOf(undated, request.asOf());
-    QueryEntry asked = request.projections() ? dated : Outcomes.sourceOnly(dated);
+    QueryEntry routed = request.projections() ? dated : Outcomes.sourceOnly(dated);
+    QueryEntry asked = request.analyze() ? Outcomes.analyzed(routed) : routed;
     Key key = new Key(user, id, null);
     Execution known = executions.get(key);
     if (known != null && asksTheSame(known.entry, asked)) {
@@ -328,7 +364,7 @@ public final class QueryService implements AutoCloseable {
     Duration timeout = request.timeout();
     boolean needsAllRows = request.storing() != null && !query.givesScalar();
     Evaluation.Shortcut reusing =
-        reuse != null && request.reuse()
+        reuse != null && request.reuse() && !request.analyze()
             ? reuse.shortcut(asked, start.key.label(), needsAllRows)
             : Evaluation.Shortcut.NONE;
     start.shortcut = holdsRows ? leases.holdingForRows(asked.getUser(), reusing) : reusing;
@@ -407,6 +443,7 @@ public final class QueryService implements AutoCloseable {
     Evaluation.Shortcut shortcut = Evaluation.Shortcut.NONE;
     private final Page page;
     private final boolean projects;
+    private final boolean analyzes;
     private final Admission.Ticket ticket;
     private @Nullable Evaluation evaluation;
     private boolean taken;
@@ -417,6 +454,7 @@ public final class QueryService implements AutoCloseable {
       this.ticket = ticket;
       this.nanos = nanos;
       projects = Outcomes.allowsProjections(asked);
+      analyzes = key.laterPage() == null && Outcomes.wantsAnalysis(asked);
       page = key.laterPage() != null ? key.laterPage() : Outcomes.firstPage(asked);
     }
 
@@ -456,8 +494,8 @@ public final class QueryService implements AutoCloseable {
       if (evaluation == null || !evaluation.reads(versions)) {
         stop(evaluation);
         evaluation =
-            new Evaluation(
-                key, query, projects, page, versions, Evaluation.Method.DIRECT, shortcut);
+            new Evaluation(key, query, projects, page, versions, Evaluation.Method.DIRECT, shortcut)
+                .analyzing(analyzes);
       }
       return evaluation;
     }
@@ -470,7 +508,8 @@ public final class QueryService implements AutoCloseable {
               ? (first, run, stopped) -> storing.firstPage(pinned, first, run, stopped)
               : (_, run, stopped) -> storing.later(pinned, run, stopped);
       evaluation =
-          new Evaluation(key, query, projects, page, QueryVersions.of(pinned), method, shortcut);
+          new Evaluation(key, query, projects, page, QueryVersions.of(pinned), method, shortcut)
+              .analyzing(analyzes);
       return evaluation;
     }
 

@@ -74,6 +74,35 @@ class ClusterExchangeTest {
   }
 
   @Test
+  void anAnalysisHasEverySuperstepThatRanAndItsClauses() {
+    Map<String, String> body = Map.of("document", "forum", "query", QUERY);
+    JsonNode plain = user.put("/v1/queries/plain?wait=60000", body).expect(200);
+    assertThat(plain.has("analysis")).isFalse();
+    assertThat(user.put("/v1/queries/plain?analyze=true", body).refusal(409))
+        .isEqualTo("QUERY_ID_CONFLICT");
+
+    JsonNode reply = user.put("/v1/queries/why?wait=60000&analyze=true", body).expect(200);
+
+    assertThat(reply.path("answer").asLong()).isEqualTo(expected);
+    assertThat(reply.at("/stats/reused").asBoolean()).isFalse();
+    JsonNode steps = reply.at("/analysis/steps");
+    assertThat(2 * (steps.size() - 1)).isEqualTo(reply.at("/stats/supersteps").asInt());
+    for (String figure : List.of("tasks", "bytesRead", "summaryBytes")) {
+      assertThat(steps.findValues(figure).stream().mapToLong(JsonNode::asLong).sum())
+          .isEqualTo(reply.path("stats").path(figure).asLong());
+    }
+    assertThat(reply.at("/analysis/text").asText())
+        .containsSubsequence(
+            "no projection: ",
+            "pass 1 over the document",
+            "group by $a := $p/@by  -- ",
+            "merge by key, on the workers",
+            "count(distinct-values($p/@day))  -- ");
+    assertThat(user.get("/v1/queries/why").expect(200).path("analysis"))
+        .isEqualTo(reply.path("analysis"));
+  }
+
+  @Test
   void groupsAreSpilledAndThenDropped() {
     JsonNode reply = ask();
     assertThat(reply.at("/stats/supersteps").asInt()).isGreaterThanOrEqualTo(6);

@@ -90,6 +90,13 @@ class ClusterProjectionsTest {
         "/v1/queries/" + UUID.randomUUID() + "?reuse=false&wait=60000" + options, body);
   }
 
+  private String projectionOf(String options, String query) {
+    return ask("&analyze=true" + options, Map.of("document", "events", "query", query))
+        .expect(200)
+        .at("/analysis/projection")
+        .asText();
+  }
+
   /** Returns the projections that the query read, having checked it against the source. */
   private List<String> readBy(String document, String query) {
     return readBy(Map.of("document", document, "query", query));
@@ -121,6 +128,11 @@ class ClusterProjectionsTest {
     assertThat(admin.post("/v1/explain", Map.of("document", "events", "query", USERS)).body())
         .contains("from the projection " + id);
     TestCluster.await(() -> only("events").path("uses").asLong() == 3);
+
+    assertThat(projectionOf("", USERS)).startsWith("from the projection " + id);
+    assertThat(projectionOf("&projections=false", USERS)).contains("turned off");
+    assertThat(projectionOf("", "count(distinct-values(/json/_/n))"))
+        .contains("none of those built (" + id + ")");
 
     admin.delete(pathOf("events") + "/" + id).expect(200);
     assertThat(readBy("events", USERS)).isEmpty();

@@ -11,19 +11,28 @@ public record Source(String text) {
     return SpinecutException.invalid(code, message + "\n" + pointAt(position));
   }
 
+  /** From 1. */
+  public int lineOf(int position) {
+    return (int) text.chars().limit(position).filter(character -> character == '\n').count() + 1;
+  }
+
+  /** From 1. */
+  public int columnOf(int position) {
+    return text.codePointCount(text.lastIndexOf('\n', position - 1) + 1, position) + 1;
+  }
+
   /** Three lines: the line and column, an excerpt, and the caret. */
   public String pointAt(int position) {
     int lineStart = text.lastIndexOf('\n', position - 1) + 1;
     int newline = text.indexOf('\n', position);
     int lineEnd = newline < 0 ? text.length() : newline;
-    int column = text.codePointCount(lineStart, position);
+    int column = columnOf(position) - 1;
     int rest = text.codePointCount(position, lineEnd);
     int from = text.offsetByCodePoints(position, -Math.min(column, EXCERPT_REACH));
     int to = text.offsetByCodePoints(position, Math.min(rest, EXCERPT_REACH));
     String before = (from > lineStart ? "..." : "") + text.substring(from, position);
     String after = text.substring(position, to) + (to < lineEnd ? "..." : "");
-    long line = text.chars().limit(lineStart).filter(character -> character == '\n').count() + 1;
-    return ("at line " + line + ", column " + (column + 1) + ":\n  ")
+    return ("at line " + lineOf(position) + ", column " + (column + 1) + ":\n  ")
         + (before + after).replaceAll("\\p{Cc}", " ")
         + ("\n  " + " ".repeat(before.codePointCount(0, before.length())) + "^");
   }

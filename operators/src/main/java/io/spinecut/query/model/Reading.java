@@ -20,6 +20,18 @@ public record Reading(long tiles, long skippedTiles, long bytes, DiskUse.Counts 
     return new Reading(1, bytes == 0 ? 1 : 0, bytes, DiskUse.Counts.NONE);
   }
 
+  /** What was read since an earlier count. */
+  public Reading minus(Reading before) {
+    return new Reading(
+        tiles - before.tiles,
+        skippedTiles - before.skippedTiles,
+        bytes - before.bytes,
+        new DiskUse.Counts(
+            disk.bytes() - before.disk.bytes(),
+            disk.requests() - before.disk.requests(),
+            disk.waitedNanos() - before.disk.waitedNanos()));
+  }
+
   public Reading plus(Reading other) {
     return new Reading(
         tiles + other.tiles,

@@ -41,6 +41,7 @@ public abstract class Operator<C> {
     this.inputs = List.copyOf(inputs);
     this.scope = scope;
     this.inputs.forEach(this::widen);
+    Provenance.note(this);
   }
 
   private void widen(Operator<?> input) {

@@ -4,6 +4,7 @@ import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.physical.Assumptions;
+import io.spinecut.query.physical.Provenance;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -28,7 +29,9 @@ public final class DeepStack {
     }
     Thread.Builder threads = Thread.ofPlatform().name("compiler").daemon().stackSize(BYTES);
     try {
-      return CompletableFuture.supplyAsync(Assumptions.carried(work), threads::start).join();
+      return CompletableFuture.supplyAsync(
+              Provenance.carried(Assumptions.carried(work)), threads::start)
+          .join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

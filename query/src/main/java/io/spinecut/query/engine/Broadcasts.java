@@ -64,13 +64,13 @@ final class Broadcasts {
     }
     Broadcast broadcast = placed.get(sinks);
     if (broadcast == null || !broadcast.isHeld()) {
-      broadcast = place(result, stripes);
+      broadcast = place(sinks, result, stripes);
       placed.put(sinks, broadcast);
     }
     broadcast.write(exchange.ticket(false), exchange.addresses(), out);
   }
 
-  private Broadcast place(byte[] result, Stripes stripes) {
+  private Broadcast place(List<Integer> sinks, byte[] result, Stripes stripes) {
     Lots held = exchange.newLots(Lots.Stage.NONE);
     Broadcast broadcast = new Broadcast(stripes, held);
     List<byte[]> inputs = broadcast.keeping(result);
@@ -79,7 +79,10 @@ final class Broadcasts {
             .mapToObj(task -> new Superstep.Task(task, inputs.get(task)))
             .toList();
     Superstep superstep =
-        new Superstep(exchange.nextSuperstep(), ForwardingRound.shared(exchange), tasks);
+        new Superstep(
+            exchange.nextSuperstep(Purpose.broadcasting(sinks)),
+            ForwardingRound.shared(exchange),
+            tasks);
     // They fetch nothing, so none can lose an input.
     exchange
         .executor()

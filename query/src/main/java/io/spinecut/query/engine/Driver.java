@@ -70,6 +70,7 @@ public final class Driver implements AutoCloseable {
   private @Nullable KeptOutputs kept;
   private byte[] question = {};
   private int supersteps;
+  private Trace.@Nullable Run trace;
   private final Messages.Readings reading = new Messages.Readings();
 
   /**
@@ -130,6 +131,10 @@ public final class Driver implements AutoCloseable {
       Pass pass = plan.passes().get(index);
       Errands errands = new Errands(plan, index, layout, this::isNever, ranges::get, pruning);
       List<Superstep.Task> tasks = tasks(pass, errands);
+      if (trace != null) {
+        trace.expectPass(
+            index, tasks.size(), pruning.hasRuledOutSome() && tasks.size() < layout.chunkCount());
+      }
       Solving solving = new Solving(pass, errands::concern, tasks);
       if (tasks.isEmpty()) {
         solving.finish();
@@ -215,15 +220,33 @@ public final class Driver implements AutoCloseable {
         });
   }
 
-  private int nextSuperstep() {
+  private int nextSuperstep(Purpose purpose) {
     supersteps += 2;
+    if (trace != null) {
+      trace.begin(supersteps - 1, purpose);
+    }
     return supersteps - 1;
+  }
+
+  void reportTo(Trace.Run run) {
+    trace = run;
+  }
+
+  boolean isFinished(int sink) {
+    return exchange.isFinished(sink);
+  }
+
+  @Nullable RowCount rows(int sink) {
+    return results.rows(sink);
   }
 
   /** Lets the workers drop the groups that they hold. */
   @Override
   public void close() {
     exchange.close();
+    if (trace != null) {
+      trace.end();
+    }
   }
 
   /** Once it has run, whether some node has an error with such a code. */

@@ -39,8 +39,8 @@ import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -94,7 +94,7 @@ final class Exchange implements AutoCloseable {
 
   private final byte[] recipe;
   private final @Nullable ExchangeExecutor executor;
-  private final IntSupplier nextSuperstep;
+  private final ToIntFunction<Purpose> nextSuperstep;
   private final long id = ThreadLocalRandom.current().nextLong();
   private final long startNanos = System.nanoTime();
   private final List<Lots> all = new ArrayList<>();
@@ -112,7 +112,11 @@ final class Exchange implements AutoCloseable {
   private Duration patience = FIRST_PATIENCE;
   private int sendings;
 
-  Exchange(Graph graph, byte[] recipe, SuperstepExecutor executor, IntSupplier nextSuperstep) {
+  Exchange(
+      Graph graph,
+      byte[] recipe,
+      SuperstepExecutor executor,
+      ToIntFunction<Purpose> nextSuperstep) {
     this.graph = graph;
     this.finished = new Object[graph.size()];
     this.recipe = recipe;
@@ -131,6 +135,11 @@ final class Exchange implements AutoCloseable {
 
   boolean isSpread(int sink) {
     return spreads.containsKey(sink);
+  }
+
+  /** Of a sink that is spread. */
+  long estimateGroups(int sink) {
+    return spreadOf(sink).estimate();
   }
 
   /** Whether its tasks so far have kept so many of a sink's groups, and each a good number. */
@@ -198,8 +207,8 @@ final class Exchange implements AutoCloseable {
     return losses.avoided();
   }
 
-  int nextSuperstep() {
-    return nextSuperstep.getAsInt();
+  int nextSuperstep(Purpose purpose) {
+    return nextSuperstep.applyAsInt(purpose);
   }
 
   /** A superstep's shared bytes: the recipe, and then the rest. */
@@ -298,7 +307,14 @@ final class Exchange implements AutoCloseable {
       Questioning questioning) {
     Object[] results = targets.stream().map(sink -> graph.sink(sink).start()).toArray();
     List<Size> sizes = parted.stream().map(_ -> new Size()).toList();
-    Round round = new Round(questioning, spreadsOf(parted), partitions, work, this::replace);
+    Round round =
+        new Round(
+            Purpose.merging(parted),
+            questioning,
+            spreadsOf(parted),
+            partitions,
+            work,
+            this::replace);
     round.run(
         wanted,
         (_, in) -> {
@@ -336,6 +352,7 @@ final class Exchange implements AutoCloseable {
     Spread batch = inquiries(sink);
     Round round =
         new Round(
+            Purpose.answering(sink),
             noQuestions(),
             parted,
             partitions(parted),
@@ -362,7 +379,13 @@ final class Exchange implements AutoCloseable {
               List<Spread> parted = List.of(spreadOf(sink), questions);
               Wire.Writer work = Reduction.answering(sink, false);
               Size size = new Size();
-              new Round(noQuestions(), parted, partitions(parted), work, _ -> {})
+              new Round(
+                      Purpose.answering(sink),
+                      noQuestions(),
+                      parted,
+                      partitions(parted),
+                      work,
+                      _ -> {})
                   .run((_, in) -> {
                     size.add(in);
                     for (int left = Wire.readInt(in); left > 0; left--) {

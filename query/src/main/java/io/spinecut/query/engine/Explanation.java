@@ -6,7 +6,10 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A plan in words: what each superstep does, and then what it computes. */
+/**
+ * A plan's operators, for {@code explain --verbose}: what each superstep does, and then what it
+ * computes.
+ */
 public final class Explanation {
   private final Wording wording;
   private final StringBuilder text = new StringBuilder();
@@ -22,18 +25,22 @@ public final class Explanation {
   }
 
   /** For a plan that had to leave out guards, which the plan for some document may keep. */
-  public static String ofLoosened(Plan plan) {
+  public static String loosened(String explanation) {
     return Schedule.MAX_PASSES
         + " passes at most, on a document where more tests can wait for earlier ones. On others:\n"
-        + of(plan);
+        + explanation;
+  }
+
+  static String length(Plan plan) {
+    int passes = plan.passes().size();
+    return passes + (passes == 1 ? " pass, " : " passes, ") + plan.supersteps() + " supersteps";
   }
 
   private void write(Plan plan) {
     int passes = plan.passes().size();
-    text.append(passes).append(passes == 1 ? " pass, " : " passes, ");
-    text.append(plan.supersteps()).append(" supersteps");
+    text.append(length(plan));
     text.append(plan.isExpanded() ? ", with a row for every attribute and text node\n" : "\n");
-    writeReads(plan.graph());
+    text.append(reads(plan.graph()));
     int superstep = 1;
     for (Pass pass : plan.passes()) {
       int[] guessed =
@@ -69,18 +76,16 @@ public final class Explanation {
   }
 
   /** The values that it reads, by name. It reads no others, and none of a tile that it skips. */
-  private void writeReads(Graph graph) {
+  static String reads(Graph graph) {
     List<String> columns =
         IntStream.range(0, graph.size())
             .mapToObj(graph::operator)
             .flatMap(operator -> Wording.column(operator).stream())
             .distinct()
             .toList();
-    text.append(
-            columns.isEmpty()
-                ? "reads no values"
-                : "reads the values of " + String.join(", ", columns))
-        .append('\n');
+    return columns.isEmpty()
+        ? "reads no values\n"
+        : "reads the values of " + String.join(", ", columns) + "\n";
   }
 
   private static int[] those(int[] ids, IntPredicate test) {

@@ -27,7 +27,7 @@ final class ForwardingRound implements Lots.Stage {
 
   private ForwardingRound(Exchange exchange) {
     this.exchange = exchange;
-    number = exchange.nextSuperstep();
+    number = exchange.nextSuperstep(Purpose.FORWARDING);
   }
 
   /** Afterwards the tables' readers fetch what was forwarded. */

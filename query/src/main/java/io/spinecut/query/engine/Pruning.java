@@ -74,6 +74,16 @@ final class Pruning {
     return known;
   }
 
+  boolean hasRuledOutSome() {
+    return ruledOut.values().stream().anyMatch(pieces -> !pieces.isEmpty());
+  }
+
+  static boolean hasIndex(Layout layout) {
+    return layout instanceof DocumentSet set
+        ? set.members().stream().anyMatch(Pruning::hasIndex)
+        : index(layout).tellsChunksApart();
+  }
+
   private static RangeIndex index(Layout version) {
     return version instanceof IndexedLayout it ? it.ranges() : RangeIndex.UNKNOWN;
   }

@@ -2,12 +2,14 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.operator.sink.Listing;
 import io.spinecut.query.operator.sink.Shortlist;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.wire.Wire;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -73,6 +75,22 @@ final class Results {
       throw new Driver.Mistaken();
     }
     return whole(id);
+  }
+
+  /** How many rows a sink has collected or counted. Null unless that is at hand. */
+  @Nullable RowCount rows(int id) {
+    if (!exchange.isFinished(id) || settled.containsKey(id)) {
+      return null;
+    }
+    if (exchange.isSpread(id)) {
+      return new RowCount(exchange.estimateGroups(id), false);
+    }
+    return switch (joined.getOrDefault(id, exchange.returned(id))) {
+      case GroupTable table -> new RowCount(table.size(), true);
+      case BigDecimal sum when Attribution.isCount(graph, id) ->
+          new RowCount(sum.longValue(), true);
+      default -> null;
+    };
   }
 
   /** Computes some results, and returns those that tasks can't be sent. */

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 
 /** Sends one task for each partition of some tables. A worker runs it as a {@link Reduction}. */
 final class Round implements Lots.Stage {
+  private final Purpose purpose;
   private final Exchange exchange;
   private final Questioning questioning;
   private final List<Spread> parted;
@@ -31,11 +32,13 @@ final class Round implements Lots.Stage {
    * @param replacing takes the receipts of a task that ran again
    */
   Round(
+      Purpose purpose,
       Questioning questioning,
       List<Spread> parted,
       int partitions,
       Wire.Writer work,
       Consumer<List<Receipt>> replacing) {
+    this.purpose = purpose;
     this.exchange = questioning.exchange();
     this.questioning = questioning;
     this.parted = parted;
@@ -85,7 +88,7 @@ final class Round implements Lots.Stage {
   }
 
   private int nextSuperstep() {
-    number = exchange.nextSuperstep();
+    number = exchange.nextSuperstep(purpose);
     return number;
   }
 

@@ -88,7 +88,7 @@ final class SentPass implements Lots.Stage {
   }
 
   private int nextSuperstep() {
-    number = exchange.nextSuperstep();
+    number = exchange.nextSuperstep(Purpose.pass(index));
     return number;
   }
 

@@ -24,6 +24,7 @@ import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Output;
 import io.spinecut.query.physical.Parts;
+import io.spinecut.query.physical.Provenance;
 import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.DocumentName;
 import io.spinecut.tree.JsonType;
@@ -376,6 +377,7 @@ public final class Compilation {
   public <T> T at(int place, Supplier<T> part) {
     int outer = position;
     position = place;
+    Provenance.moveTo(place);
     try {
       spend();
       if (++depth > MAX_DEPTH) {
@@ -387,6 +389,7 @@ public final class Compilation {
     } finally {
       position = outer;
       depth--;
+      Provenance.moveTo(depth == 0 ? Provenance.NOWHERE : outer);
     }
   }
 
