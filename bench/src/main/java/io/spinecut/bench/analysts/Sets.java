@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The workloads. A set stops being unseen once someone has profiled the engine on it. */
 public final class Sets {
-  public static final int COUNT = 10;
+  public static final int COUNT = 11;
   static final int DOCUMENTS_A_SET = 3;
 
   private Sets() {}
@@ -23,6 +23,7 @@ public final class Sets {
           case 9 -> List.of(new Filings(size), new Requests(size), new Ledger(size));
           case 10 ->
               List.of(new InsuranceClaims(size), new FootballMatches(size), new FindingAids(size));
+          case 11 -> List.of(new Flights(size), new Earthquakes(size), new Rivers(size));
           default -> throw new IllegalArgumentException("no set " + set);
         };
     return dumps.stream().<Document<?>>map(dump -> new Document<>(dump, seed, size)).toList();
