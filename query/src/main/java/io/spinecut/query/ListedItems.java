@@ -123,8 +123,8 @@ public final class ListedItems {
         scope.remove(each.counter());
       } else if (clause instanceof Clause.Let let) {
         scope.put(let.variable(), visit(let.value(), scope));
-      } else if (clause instanceof Clause.GroupBy group) {
-        group.variables().forEach(key -> scope.put(key, Set.of(Kind.VALUE)));
+      } else {
+        clause.binds().forEach(key -> scope.put(key, Set.of(Kind.VALUE)));
       }
     }
     return visit(flwor.result(), scope);

@@ -546,6 +546,7 @@ public final class ArrayUses {
         case Clause.OrderBy order -> {
           var _ = visitAll(order.keys().stream().map(Clause.OrderKey::value).toList(), scope);
         }
+        case Clause.Count count -> scope = scope.with(count.variable(), Origin.ONE);
         case Clause.GroupBy _ -> {
           for (String variable : bound) {
             scope = scope.with(variable, scope.variable(variable).as(Extent.ANY));

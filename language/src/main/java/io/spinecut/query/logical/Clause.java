@@ -15,8 +15,14 @@ public sealed interface Clause {
           counter == null ? List.of(variable) : List.of(variable, counter);
       case Let let -> List.of(let.variable);
       case GroupBy group -> group.variables;
+      case Count count -> List.of(count.variable);
       case Where _, OrderBy _ -> List.of();
     };
+  }
+
+  /** Whether it works on all of the tuples together, so that no other clause may pass it. */
+  default boolean takesAllTuples() {
+    return this instanceof OrderBy || this instanceof GroupBy || this instanceof Count;
   }
 
   /** The same clause, with each of its expressions replaced. */
@@ -25,7 +31,7 @@ public sealed interface Clause {
       case For each -> new For(position(), each.variable, each.counter, change.apply(each.source));
       case Let let -> new Let(position(), let.variable, change.apply(let.value));
       case Where where -> new Where(position(), change.apply(where.condition));
-      case GroupBy _ -> this;
+      case GroupBy _, Count _ -> this;
       case OrderBy order ->
           new OrderBy(
               position(),
@@ -48,6 +54,9 @@ public sealed interface Clause {
   record GroupBy(int position, List<String> variables) implements Clause {}
 
   record OrderBy(int position, List<OrderKey> keys) implements Clause {}
+
+  /** Numbers the tuples from 1. */
+  record Count(int position, String variable) implements Clause {}
 
   /** One key of an {@code order by}. An empty key is least unless the query says otherwise. */
   record OrderKey(Expr value, boolean descending, boolean emptyGreatest) {}

@@ -171,7 +171,7 @@ public final class Exprs {
         case Clause.Let binding -> operands.add(binding.value());
         case Clause.Where where -> operands.add(where.condition());
         case Clause.OrderBy order -> order.keys().forEach(key -> operands.add(key.value()));
-        case Clause.GroupBy _ -> {}
+        case Clause.GroupBy _, Clause.Count _ -> {}
       }
     }
     operands.add(flwor.result());

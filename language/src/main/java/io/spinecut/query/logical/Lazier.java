@@ -137,7 +137,8 @@ public final class Lazier {
             case Clause.Where where -> readsPart(where.condition(), let);
             case Clause.Let other ->
                 readsPart(other.value(), let) || reads(withoutFirst(flwor), let);
-            case Clause.For _, Clause.GroupBy _, Clause.OrderBy _ -> mentions(flwor, let);
+            case Clause.For _, Clause.GroupBy _, Clause.OrderBy _, Clause.Count _ ->
+                mentions(flwor, let);
           };
       case Expr.Variable _,
           Expr.Step _,

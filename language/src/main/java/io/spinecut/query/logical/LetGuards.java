@@ -100,7 +100,8 @@ public final class LetGuards {
     if (clauses.isEmpty()) {
       return isRead(flwor.result());
     }
-    if (clauses.stream().anyMatch(Clause.GroupBy.class::isInstance)) {
+    if (clauses.stream()
+        .anyMatch(it -> it instanceof Clause.GroupBy || it instanceof Clause.Count)) {
       return always;
     }
     Expr later = isRead(new Expr.Flwor(at, clauses.subList(1, clauses.size()), flwor.result()));
@@ -115,7 +116,7 @@ public final class LetGuards {
                   : later);
       case Clause.OrderBy sort ->
           or(sort.keys().stream().map(it -> isRead(it.value())).reduce(never, this::or), later);
-      case Clause.GroupBy _ -> always;
+      case Clause.GroupBy _, Clause.Count _ -> always;
     };
   }
 

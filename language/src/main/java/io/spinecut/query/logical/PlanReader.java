@@ -70,7 +70,8 @@ public final class PlanReader {
       case IF -> new Expr.If(at, expr(), expr(), expr());
       case QUANTIFIED -> new Expr.Quantified(at, in.readBoolean(), string(), expr(), expr());
       case FLWOR -> new Expr.Flwor(at, list(this::clause), expr());
-      case FOR, LET, WHERE, GROUP_BY, ORDER_BY -> throw new IOException("expected an expression");
+      case FOR, LET, WHERE, GROUP_BY, ORDER_BY, COUNT ->
+          throw new IOException("expected an expression");
     };
   }
 
@@ -90,6 +91,7 @@ public final class PlanReader {
       case LET -> new Clause.Let(at, string(), expr());
       case WHERE -> new Clause.Where(at, expr());
       case GROUP_BY -> new Clause.GroupBy(at, list(this::string));
+      case COUNT -> new Clause.Count(at, string());
       case ORDER_BY ->
           new Clause.OrderBy(
               at, list(() -> new Clause.OrderKey(expr(), in.readBoolean(), in.readBoolean())));

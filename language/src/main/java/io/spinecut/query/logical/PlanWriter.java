@@ -49,7 +49,8 @@ public final class PlanWriter {
     LET,
     WHERE,
     GROUP_BY,
-    ORDER_BY
+    ORDER_BY,
+    COUNT
   }
 
   private interface Item<T> {
@@ -221,6 +222,10 @@ public final class PlanWriter {
       case Clause.GroupBy group -> {
         choice(Tag.GROUP_BY);
         list(group.variables(), this::string);
+      }
+      case Clause.Count count -> {
+        choice(Tag.COUNT);
+        string(count.variable());
       }
       case Clause.OrderBy order -> {
         choice(Tag.ORDER_BY);

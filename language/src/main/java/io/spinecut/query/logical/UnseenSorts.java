@@ -74,10 +74,11 @@ final class UnseenSorts {
   }
 
   private Expr without(Expr.Flwor flwor, Map<String, Names> scope, boolean anyOrder) {
-    // A grouping keeps the order of its members.
+    // A grouping keeps the order of its members, and a count shows it.
     long ordered =
         flwor.clauses().reversed().stream()
-            .dropWhile(it -> anyOrder && !(it instanceof Clause.GroupBy))
+            .dropWhile(
+                it -> anyOrder && !(it instanceof Clause.GroupBy || it instanceof Clause.Count))
             .count();
     List<Clause> clauses = new ArrayList<>();
     for (Clause clause : flwor.clauses()) {
@@ -98,6 +99,10 @@ final class UnseenSorts {
                   keys.stream()
                       .map(it -> scope.get(it) instanceof Names names ? names.inOrder : it)
                       .toList()));
+        }
+        case Clause.Count count -> {
+          clauses.add(count);
+          scope.remove(count.variable());
         }
         case Clause.OrderBy _ when unseen -> omitted++;
         case Clause.OrderBy _, Clause.Where _ ->

@@ -148,6 +148,7 @@ final class Flow {
         }
         case Clause.Let(_, String variable, Expr value) ->
             scope = new Scope(variable, visit(value, scope), scope);
+        case Clause.Count count -> scope = each(count.variable(), false, scope);
         default -> {
           Scope current = scope;
           var _ =

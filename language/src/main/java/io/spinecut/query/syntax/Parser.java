@@ -62,6 +62,7 @@ public final class Parser {
   private final Externals externals;
   private final Constructors constructors;
   private int nesting;
+  private int windows;
   private boolean takesUpdates;
 
   private Parser(Source source, Parameters parameters) {
@@ -132,7 +133,9 @@ public final class Parser {
     }
     functions.forEach(function -> checkDepth(function.body(), 0));
     checkDepth(body, 0);
-    var program = new Program(List.copyOf(functions), body);
+    Program program =
+        new Program(List.copyOf(functions), body)
+            .map(new RangeVariables(source, this::mayDraw)::inlined);
     NaturalKeyUses.check(source, program);
     return IndirectDefaults.apply(program);
   }
@@ -241,7 +244,7 @@ public final class Parser {
       throw tokens.error("QUERY_TOO_DEEP", "expressions nest more than " + MAX_NESTING + " deep");
     }
     Expr expr;
-    if (tokens.at("for", "$") || tokens.at("let", "$")) {
+    if (tokens.at("for", "$") || tokens.at("let", "$") || isAtWindow()) {
       expr = flwor();
     } else if (tokens.at("some", "$") || tokens.at("every", "$")) {
       expr = quantified();
@@ -261,7 +264,9 @@ public final class Parser {
     List<Clause> clauses = new ArrayList<>();
     while (!tokens.accept("return")) {
       int position = tokens.position();
-      if (tokens.accept("for")) {
+      if (isAtWindow()) {
+        clauses.addAll(window());
+      } else if (tokens.accept("for")) {
         clauses.addAll(commaSeparated(() -> forBinding(true)));
       } else if (tokens.accept("let")) {
         clauses.addAll(commaSeparated(() -> letBinding(tokens.position(), typedVariable())));
@@ -272,11 +277,69 @@ public final class Parser {
         clauses.add(new Clause.GroupBy(position, keys));
       } else if (tokens.accept("order", "by") || tokens.accept("stable", "order", "by")) {
         clauses.add(new Clause.OrderBy(position, commaSeparated(this::orderKey)));
+      } else if (tokens.at("count", "$")) {
+        tokens.take();
+        clauses.add(new Clause.Count(position, newVariable()));
       } else {
         throw tokens.expected("'return', 'for', 'let', 'where', 'group by' or 'order by'");
       }
     }
     return new Expr.Flwor(start, List.copyOf(clauses), single());
+  }
+
+  private boolean isAtWindow() {
+    return tokens.at("for", "tumbling", "window") || tokens.at("for", "sliding", "window");
+  }
+
+  private List<Clause> window() {
+    int position = tokens.take().position();
+    boolean tumbles = tokens.take().is("tumbling");
+    tokens.take();
+    windows++;
+    Typed typed = typedVariable();
+    if (typed.type.cast() != null) {
+      throw source.error(position, "UNSUPPORTED", "a window takes no type: convert its sequence");
+    }
+    tokens.expect("in");
+    Expr sequence = single();
+    WindowClause.Edge start = edge("start");
+    boolean only = tokens.accept("only");
+    WindowClause.Edge end = only || !tumbles || tokens.at("end") ? edge("end") : null;
+    List<String> names = new ArrayList<>(start.variables());
+    names.add(typed.variable);
+    names.addAll(end == null ? List.of() : end.variables());
+    if (Set.copyOf(names).size() < names.size()) {
+      throw source.error(position, "QUERY_SYNTAX", "this window has two variables of one name");
+    }
+    return new WindowClause(source, position, tumbles, start, end)
+        .clauses(typed.variable, sequence, only);
+  }
+
+  private WindowClause.Edge edge(String keyword) {
+    tokens.expect(keyword);
+    String item = tokens.at("$") ? newVariable() : null;
+    String counter = tokens.accept("at") ? newVariable() : null;
+    String previous = tokens.accept("previous") ? newVariable() : null;
+    String next = tokens.accept("next") ? newVariable() : null;
+    tokens.expect("when");
+    int position = tokens.position();
+    int before = windows;
+    Expr condition = single();
+    checkDepth(condition, 0);
+    // A condition is written out several times.
+    if (windows > before || mayDraw(condition)) {
+      throw source.error(
+          position, "UNSUPPORTED", "a window's condition can't use random() or another window");
+    }
+    return new WindowClause.Edge(item, counter, previous, next, condition);
+  }
+
+  /** Whether it calls {@code random}, or a declared function in a query that may. */
+  private boolean mayDraw(Expr expr) {
+    return source.text().contains("random")
+        && Exprs.contains(
+            expr,
+            it -> it instanceof Expr.Call call && call.name().matches("random|(?!xs:|math:).*:.*"));
   }
 
   private Clause.For forBinding(boolean counts) {

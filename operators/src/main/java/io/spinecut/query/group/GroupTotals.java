@@ -218,6 +218,17 @@ public final class GroupTotals {
     }
   }
 
+  /** Adds a number that has a scale of its own. */
+  void addScaled(int group, long value, int ownScale) {
+    raiseScale(ownScale);
+    add(group, value, ownScale);
+  }
+
+  /** Whether a group has been given a number. */
+  boolean has(int group) {
+    return unscaled[group] != NONE || (wide != null && wide[group] != null);
+  }
+
   private void add(int group, long value, int ownScale) {
     long factor = ownScale == scale ? 1 : Math.powExact(10L, scale - ownScale);
     if (factor == 1 || Math.abs(value) < Narrow.LIMIT / factor) {

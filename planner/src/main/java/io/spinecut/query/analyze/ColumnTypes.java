@@ -121,6 +121,8 @@ public final class ColumnTypes {
         }
       } else if (clause instanceof Clause.Let(_, String variable, Expr value)) {
         scope.put(variable, of(value, scope));
+      } else if (clause instanceof Clause.Count(_, String variable)) {
+        scope.put(variable, ItemKinds.number(0));
       }
     }
     return of(flwor.result(), scope);

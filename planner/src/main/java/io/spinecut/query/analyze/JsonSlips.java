@@ -173,7 +173,7 @@ final class JsonSlips {
       }
       case Clause.Where where -> visitCondition(where.condition(), scope);
       case Clause.OrderBy order -> order.keys().forEach(key -> visitCondition(key.value(), scope));
-      case Clause.GroupBy _ -> {}
+      case Clause.GroupBy _, Clause.Count _ -> {}
     }
     return scope;
   }

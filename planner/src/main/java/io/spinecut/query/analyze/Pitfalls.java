@@ -60,6 +60,7 @@ final class Pitfalls {
           order
               .keys()
               .forEach(key -> numeric(key.value()).ifPresent(step -> asStrings(step, "sort")));
+      case Clause.Count count -> variables.remove(count.variable());
       case Clause.Where _, Clause.GroupBy _ -> {}
     }
   }

@@ -193,9 +193,7 @@ public final class Views {
   }
 
   private Type flwor(Expr.Flwor flwor, Scope outer) {
-    boolean reorders =
-        flwor.clauses().stream()
-            .anyMatch(it -> it instanceof Clause.OrderBy || it instanceof Clause.GroupBy);
+    boolean reorders = flwor.clauses().stream().anyMatch(Clause::takesAllTuples);
     Scope scope = outer;
     Type tuples = Type.VALUES;
     for (Clause clause : flwor.clauses()) {
@@ -214,6 +212,7 @@ public final class Views {
         case Clause.OrderBy order -> {
           var _ = anyOf(order.keys().stream().map(Clause.OrderKey::value).toList(), scope);
         }
+        case Clause.Count count -> scope = scope.with(count.variable(), Type.VALUES);
         case Clause.GroupBy group -> {
           for (String key : group.variables()) {
             scope = scope.with(key, Type.VALUES);

@@ -17,8 +17,7 @@ final class FlatLoops {
   /** With the clauses of a result that is a FLWOR expression too, unless that sorts or groups. */
   static Expr.Flwor unnested(Expr.Flwor outer) {
     return outer.result() instanceof Expr.Flwor inner
-            && inner.clauses().stream()
-                .noneMatch(it -> it instanceof Clause.OrderBy || it instanceof Clause.GroupBy)
+            && inner.clauses().stream().noneMatch(Clause::takesAllTuples)
         ? unnested(
             new Expr.Flwor(
                 outer.position(),

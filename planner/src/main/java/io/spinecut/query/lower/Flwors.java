@@ -19,6 +19,7 @@ import io.spinecut.query.lower.value.KeyLookup;
 import io.spinecut.query.lower.value.Keys;
 import io.spinecut.query.lower.value.Lists;
 import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.Ordinal;
 import io.spinecut.query.lower.value.OuterSequence;
 import io.spinecut.query.lower.value.OwnOrder;
 import io.spinecut.query.lower.value.Owned;
@@ -46,7 +47,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Translates one FLWOR expression. {@code for}, {@code let} and {@code where} nest like a path's
- * steps. {@code order by} and {@code group by} need every tuple to have a row of its own.
+ * steps. {@code order by}, {@code group by} and {@code count} need every tuple to have a row of its
+ * own.
  */
 final class Flwors {
   /** Stands for a tuple. Being an array, it can only be had on the tuple's own row. */
@@ -257,7 +259,7 @@ final class Flwors {
     int start = 0;
     for (int i = 0; i < clauses.size(); i++) {
       Clause clause = clauses.get(i);
-      if (clause instanceof Clause.OrderBy || clause instanceof Clause.GroupBy) {
+      if (clause.takesAllTuples()) {
         Context before = start == 0 && owned == null ? outer.detach() : context;
         List<Clause> pending = clauses.subList(start, i);
         List<SortKey> earlier = order;
@@ -306,7 +308,7 @@ final class Flwors {
                     Mask kept = translator.test(context, condition);
                     yield nest(context.guardedBy(kept), rest, result).where(kept);
                   }
-                  case Clause.OrderBy _, Clause.GroupBy _ ->
+                  case Clause.OrderBy _, Clause.GroupBy _, Clause.Count _ ->
                       throw new IllegalStateException("not nested");
                 });
   }
@@ -589,6 +591,14 @@ final class Flwors {
     owned = owned == null ? null : owned.on(tuples);
     if (clause instanceof Clause.GroupBy(_, List<String> names)) {
       return group(tuples.onRows(), names, usedPast(clause));
+    }
+    if (clause instanceof Clause.Count(_, String name)) {
+      Amounts number =
+          tuples.focus().isSingle()
+              ? Amounts.ONE
+              : Ordinal.of(tuples, owned == null ? List.of() : owned.keys(), order, false);
+      bound.add(name);
+      return tuples.withOfRows(name, Numeric.of(number));
     }
     order = SortKey.then(keys(tuples, (Clause.OrderBy) clause), order);
     return tuples;

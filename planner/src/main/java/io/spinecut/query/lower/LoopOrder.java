@@ -33,7 +33,7 @@ final class LoopOrder {
     List<Clause> clauses = new ArrayList<>();
     List<Clause> run = new ArrayList<>();
     for (Clause clause : flwor.clauses()) {
-      if (clause instanceof Clause.OrderBy || clause instanceof Clause.GroupBy) {
+      if (clause.takesAllTuples()) {
         clauses.addAll(sorted(run));
         clauses.add(clause);
         run.clear();

@@ -166,7 +166,12 @@ final class Translator implements Translation {
       case Expr.Path path -> path(context, path, Use.IN_ORDER);
       case Expr.SimpleMap(_, Expr left, Expr right) ->
           map(context, translate(context, left), right);
-      case Expr.Filter filter -> filter(context, filter, new Predicates(this, context, false));
+      case Expr.Filter filter ->
+          RangeAggregates.filter(
+              this,
+              context,
+              filter,
+              () -> filter(context, filter, new Predicates(this, context, false)));
       case Expr.Sequence sequence -> new Items(translateAll(context, sequence.items()), false);
       case Expr.ArrayConstructor(_, List<Expr> members, List<String> headings) ->
           new Value.Row(translateAll(context, members), headings, Results.paths(members), Mask.ALL);
@@ -178,7 +183,7 @@ final class Translator implements Translation {
                       NumberFunctions.range(
                           translate(context, range.from()), translate(context, range.to())),
                   () -> indexing.range(context, range));
-      case Expr.Call call -> call(context, call);
+      case Expr.Call call -> RangeAggregates.call(this, context, call, () -> call(context, call));
       case Expr.Arithmetic(_, Expr.Operator operator, Expr left, Expr right) ->
           NumberFunctions.arithmetic(
               context, operator, translate(context, left), translate(context, right));
@@ -238,9 +243,11 @@ final class Translator implements Translation {
     if (Exprs.variables(filter.predicate()).isEmpty()) {
       return null;
     }
-    return OuterWords.asLoop(context, filter) instanceof Expr loop
-        ? translate(context, loop)
-        : indexing.item(context, filter.base(), filter.predicate());
+    if (OuterWords.asLoop(context, filter) instanceof Expr loop) {
+      return translate(context, loop);
+    }
+    RangeAggregates.refuseListing(context, filter);
+    return indexing.item(context, filter.base(), filter.predicate());
   }
 
   private Value filterInHand(Context context, Expr.Filter filter, Predicates series) {

@@ -311,6 +311,7 @@ final class Coverage {
             var _ = values(key.value(), scope);
           }
         }
+        case Clause.Count _ -> throw new NotCovered();
         case Clause.GroupBy group -> {
           require(!loopsOverRows || Collections.disjoint(group.variables(), times));
           scope = regrouped(scope, group.variables(), loopsOverRows);

@@ -158,8 +158,9 @@ class StatedLimitsTest {
 
   @Test
   void itemsOfASortedSequenceThatIsNumbered() {
-    check(
-        "max(for $w at $i in (for $a in //a[@w <= %d] order by -$a/@w return $a) return $i)",
-        100_000, "100000", "TOO_MANY_ITEMS");
+    String query =
+        "max(for $w at $i in (for $a in //a[@w <= %d] order by -$a/@w return $a) return $i)";
+    assertThat(Answers.of(query.formatted(100_000), DOCUMENT)).isEqualTo("100000");
+    assertThat(Answers.of(query.formatted(100_001), DOCUMENT)).isEqualTo("100001");
   }
 }

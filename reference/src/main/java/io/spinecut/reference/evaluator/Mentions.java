@@ -35,7 +35,10 @@ final class Mentions {
 
     /** That of the tuples which come out of the first of some clauses. */
     Order ofTuples(List<Clause> clauses) {
-      return clauses.stream().anyMatch(Clause.GroupBy.class::isInstance) ? SEEN : this;
+      return clauses.stream()
+              .anyMatch(it -> it instanceof Clause.GroupBy || it instanceof Clause.Count)
+          ? SEEN
+          : this;
     }
 
     /** That of the items which a loop goes through, given this as that of its tuples. */
@@ -89,6 +92,7 @@ final class Mentions {
         }
         case Clause.Where where -> add(names, where.condition(), Order.SEEN);
         case Clause.GroupBy group -> group.variables().forEach(it -> names.put(it, Order.SEEN));
+        case Clause.Count count -> names.remove(count.variable());
         case Clause.OrderBy sort -> {
           if (tuples == Order.SEEN) {
             sort.keys().forEach(key -> add(names, key.value(), Order.SEEN));

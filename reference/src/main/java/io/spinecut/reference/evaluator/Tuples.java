@@ -54,6 +54,7 @@ final class Tuples {
             case Clause.Where where ->
                 tuples.stream().filter(tuple -> evaluator.test(where.condition(), tuple)).toList();
             case Clause.GroupBy group -> group(group.variables());
+            case Clause.Count count -> numbered(count.variable());
             case Clause.OrderBy sort -> sorted(sort.keys());
           };
       hasLooped |= clause instanceof Clause.For;
@@ -92,6 +93,12 @@ final class Tuples {
   private Scope bind(Scope tuple, String name, List<Object> value) {
     bound.add(name);
     return tuple.with(name, value);
+  }
+
+  private List<Scope> numbered(String name) {
+    return IntStream.range(0, tuples.size())
+        .mapToObj(at -> bind(tuples.get(at), name, List.of(BigDecimal.valueOf(at + 1L))))
+        .toList();
   }
 
   /** Groups come in the order of their keys. */

@@ -27,8 +27,9 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Random joins, inner loops and statistics, on records with nulls and repeated keys. Each question
- * of {@code spellings.txt} has several spellings, and all have to give Saxon's answer. Saxon has no
- * missing values, so it gets the same records without their null and blank members.
+ * of {@code spellings.txt} and {@code windows.txt} has several spellings, and all have to give
+ * Saxon's answer. Saxon has no missing values, so it gets the same records without their null and
+ * blank members.
  */
 class SpellingsAgainstSaxonTest {
   private static final String ONLY_SAXON = "saxon: ";
@@ -52,14 +53,12 @@ class SpellingsAgainstSaxonTest {
       """;
   private static final Pattern SORT = Pattern.compile("%([a-z-]+)[0-9]?%");
   private static final Grammar PARTS =
-      new Grammar(List.of("spellings.grammar"), Map.of(), Map.of());
-  private static final List<String> QUESTIONS = questions();
+      new Grammar(List.of("spellings.grammar", "windows.grammar"), Map.of(), Map.of());
 
-  private static List<String> questions() {
+  private static List<String> questions(String file) {
     try {
       String text =
-          Files.readString(
-              Path.of("src/test/resources/io/spinecut/reference/grammar/spellings.txt"));
+          Files.readString(Path.of("src/test/resources/io/spinecut/reference/grammar", file));
       return List.of(text.replaceAll("(?m)^#.*\n", "").strip().split("\n\n+", -1));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -68,16 +67,27 @@ class SpellingsAgainstSaxonTest {
 
   @Test
   void everySpellingGivesSaxonsAnswer() {
+    check("spellings.txt", "Spellings against Saxon", 10);
+  }
+
+  @Test
+  void everyWindowGivesSaxonsAnswer() {
+    check("windows.txt", "Windows against Saxon", 6);
+  }
+
+  /** The depth bounds that of the documents' derivation, and so their size. */
+  private static void check(String file, String title, int depth) {
+    List<String> questions = questions(file);
     Tally tally = new Tally();
-    Seeds.forCases(120, seed -> check(seed, tally));
-    tally.conclude("Spellings against Saxon");
+    Seeds.forCases(120, seed -> check(questions, depth, seed, tally));
+    tally.conclude(title);
     assertThat(tally.share(Trial.ANSWERED)).as("the share answered").isGreaterThan(0.7);
     assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.03);
   }
 
-  private static void check(long seed, Tally tally) {
+  private static void check(List<String> questions, int depth, long seed, Tally tally) {
     SplittableRandom random = new SplittableRandom(seed);
-    String json = PARTS.derive("document", random.nextInt(4, 10), random).toString();
+    String json = PARTS.derive("document", random.nextInt(4, depth), random).toString();
     Notation notation = seed % 3 == 0 ? Notation.XML : Notation.JSON;
     byte[] text =
         (notation == Notation.XML ? Saxon.asXml(json, Notation.JSON) : json).getBytes(UTF_8);
@@ -94,7 +104,7 @@ class SpellingsAgainstSaxonTest {
     for (int at = 0; at < Cases.QUERIES; at++) {
       Map<String, String> drawn = new HashMap<>();
       List<String> spellings =
-          SORT.matcher(QUESTIONS.get(Math.floorMod(seed * Cases.QUERIES + at, QUESTIONS.size())))
+          SORT.matcher(questions.get(Math.floorMod(seed * Cases.QUERIES + at, questions.size())))
               .replaceAll(sort ->
                   Matcher.quoteReplacement(
                       drawn.computeIfAbsent(

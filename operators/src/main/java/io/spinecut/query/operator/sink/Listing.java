@@ -1,7 +1,5 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.query.column.NumberMath;
-import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Scratch;
@@ -24,14 +22,11 @@ import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -90,37 +85,6 @@ public final class Listing extends Sink<Shortlist> {
                   .map(entry -> entry.values().getFirst().text())
                   .collect(Collectors.joining(between));
           return Texts.constant(frame.scratch(), text.getBytes(StandardCharsets.UTF_8));
-        });
-  }
-
-  /** Each row's position in a part's order. The query fails if the part has too many rows. */
-  public static Operator<Numbers> positions(Output.Part part) {
-    Operator<Shortlist> listing = FirstRows.of(part, MAX_ROWS + 1);
-    boolean inDocument = new Listing(part, 0).scope() == Scope.DOCUMENT;
-    return Operator.local(
-        "position in order",
-        List.of(),
-        inDocument ? List.of(listing, part.rows(), Nodes.POSITION) : List.of(listing, part.rows()),
-        frame -> {
-          var entries = frame.get(listing).whole();
-          if (entries.size() > MAX_ROWS) {
-            throw SpinecutException.invalid(
-                "TOO_MANY_ITEMS",
-                "a sorted sequence can be numbered if it has at most "
-                    + MAX_ROWS
-                    + " items: take the first ones, as in (...)[position() <= 100]");
-          }
-          long[] rows = frame.among(frame.real(), part.rows());
-          Map<Long, BigDecimal> places = new HashMap<>();
-          if (!frame.scratch().isEmpty(rows)) {
-            entries.forEach(
-                it -> places.put(it.position(), BigDecimal.valueOf(places.size() + 1L)));
-          }
-          return NumberMath.compute(
-              frame.scratch(),
-              rows,
-              row ->
-                  places.get(inDocument ? Nodes.positionOf(frame, row) : frame.firstGroup() + row));
         });
   }
 

@@ -334,6 +334,7 @@ final class Cycle {
       }
       case Clause.GroupBy _, Clause.OrderBy _ ->
           throw refusal("recursive results can't be grouped or sorted inside their own recursion");
+      case Clause.Count _ -> throw refusal("inside a recursion, number the items with 'at'");
     };
   }
 

@@ -90,7 +90,7 @@ public final class ItemTypes {
     return only(atoms, Atoms::isNumber) != null && ofType(atoms, Textual.class) != null;
   }
 
-  static boolean hasUntyped(Value atoms) {
+  public static boolean hasUntyped(Value atoms) {
     return anyUntyped(atoms, _ -> true);
   }
 

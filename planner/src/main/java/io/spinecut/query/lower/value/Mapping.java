@@ -75,15 +75,12 @@ public final class Mapping {
       case Items items -> mapItems(context, items, mapper, alone);
       case Table table -> {
         Context rows = context.enter(table.rows());
+        Mapper placed =
+            (inner, item, _) ->
+                mapper.map(
+                    inner, item, fromLast -> Tables.place(context, table, rows, inner, fromLast));
         yield new Table(
-            table.rows(),
-            table.order(),
-            mapAfter(
-                rows,
-                table.body(),
-                mapper,
-                alone && Singles.isAtMostOne(table.body()),
-                fromLast -> Tables.place(context, table, fromLast).minus(Amounts.ONE)));
+            table.rows(), table.order(), map(rows, table.body(), alone ? placed : mapper, false));
       }
       case Members members -> {
         Context all = members.enter(context);

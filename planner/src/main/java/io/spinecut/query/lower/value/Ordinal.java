@@ -13,11 +13,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Numbers rows within classes, such as the members of each group. */
-final class Ordinal {
+public final class Ordinal {
   private Ordinal() {}
 
   /** Each wanted row's position among those with its keys. Rows that tie are in natural order. */
-  static Amounts of(Context rows, List<Atom> keys, List<SortKey> order, boolean fromLast) {
+  public static Amounts of(Context rows, List<Atom> given, List<SortKey> order, boolean fromLast) {
+    List<Atom> keys = orOneClass(given);
     if (rows.wanted().isNone()) {
       return Amounts.NONE;
     }
@@ -40,6 +41,11 @@ final class Ordinal {
             SortKey.ordering(fromLast ? SortKey.reversed(whole) : whole),
             List.copyOf(identity));
     return Amounts.of(positions.at(mask, identity.stream().map(all::get).toList()));
+  }
+
+  /** A table needs a key, so without any all rows get the same. */
+  static List<Atom> orOneClass(List<Atom> keys) {
+    return keys.isEmpty() ? List.of(Atom.Numeric.of(Amounts.ZERO)) : keys;
   }
 
   /** Of the wanted rows with the same keys, the first. */

@@ -17,7 +17,28 @@ import org.jspecify.annotations.Nullable;
 public record OuterSequence(Context owner, Value items) {
   private static final Value MARK = new Value.Row(Mask.ALL);
 
-  private record Item(Context rows, Value value, Function<Boolean, Amounts> place) {}
+  /** The items on one kind of rows. Given whether to count from the last, a place is a position. */
+  public record Item(Context rows, Value value, Function<Boolean, Amounts> place) {
+    public Amounts position() {
+      return place.apply(false);
+    }
+
+    /** Whether they are nodes, of which no two are the same. */
+    public boolean isEachNodeOnce() {
+      return rows.wanted().isNone()
+          || (value instanceof Value.Nodes nodes
+              && (rows.isInDocument() || rows.focus().isSingle())
+              && nodes.route().isDownByLevels());
+    }
+
+    /** For each row in hand, its owner's item at a position. */
+    public Value at(Context owner, Context context, Amounts position) {
+      KeyedRows from =
+          keyed(owner, context.onRows().where(position.valid()), Atom.Numeric.of(position));
+      KeyedRows to = keyed(owner, rows.onRows(), Atom.Numeric.of(position()));
+      return value.via(KeyLookup.toOne(from, to).route());
+    }
+  }
 
   /** The sequence that is made in the owner's context. It fails only for an owner of a live row. */
   public static OuterSequence of(
@@ -76,16 +97,17 @@ public record OuterSequence(Context owner, Value items) {
     if (items instanceof Words words && context.focus().ownersOfParts() instanceof Context owners) {
       return ((Words) owners.adopt(words, owner.focus())).at(owners, context, position);
     }
-    List<Item> found = new ArrayList<>();
-    var _ = mark(found);
+    List<Item> found = kindsOfItems();
     if (found.size() != 1) {
       return found.isEmpty() ? new Value.Items(List.of(), false) : null;
     }
-    Item item = found.getFirst();
-    KeyedRows from =
-        keyed(owner, context.onRows().where(position.valid()), Atom.Numeric.of(position));
-    KeyedRows to = keyed(owner, item.rows.onRows(), Atom.Numeric.of(item.place.apply(false)));
-    return item.value.via(KeyLookup.toOne(from, to).route());
+    return found.getFirst().at(owner, context, position);
+  }
+
+  public List<Item> kindsOfItems() {
+    List<Item> found = new ArrayList<>();
+    var _ = mark(found);
+    return found;
   }
 
   /** What a mapper makes of each pair of a row and an item, or null likewise. */

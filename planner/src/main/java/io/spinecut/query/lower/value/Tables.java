@@ -5,6 +5,8 @@ import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.value.Value.Arranged;
+import io.spinecut.query.lower.value.Value.Each;
+import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.lower.value.Value.Table;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.scan.Carrying;
@@ -121,19 +123,28 @@ public final class Tables {
         : parts.getFirst();
   }
 
-  /** The position of each row of a table whose rows give at most one item. */
-  static Amounts place(Context context, Table table, boolean fromLast) {
-    if (table.rows().focus().parts() != null) {
-      throw Refusal.unsupported(
-          "this sequence takes only constant positions, such as [position() <= 10]");
-    }
+  /** The position in a table of the item on each of some rows, which lie inside the table's. */
+  static Amounts place(Context context, Table table, Context all, Context inner, boolean fromLast) {
     Context rows = context.detach().ifAsked().reach(table.rows());
-    Flat flat =
-        new Flat(
-            rows.where(Sequences.exists(rows, table.body())),
-            fromLast ? reversed(rows, table.order()) : table.order(),
-            table.body());
-    return Amounts.of(Listing.positions(flat.part(List.of())));
+    Value body = table.body() instanceof Nodes nodes ? new Each(nodes, nodes.each()) : table.body();
+    if (Singles.isAtMostOne(body)) {
+      Context giving = rows.where(Sequences.exists(rows, body));
+      return inner.adopt(Ordinal.of(giving, List.of(), table.order(), fromLast), all);
+    }
+    if (body instanceof Each(Nodes over, Value item)
+        && Singles.isAtMostOne(item)
+        && rows.isInDocument()
+        && !over.route().hasJoin()
+        && rows.focus().leadsBack(over.route())
+        && inner.focus().firstInside(all.focus()) instanceof Focus nodes) {
+      Context below = rows.enter(over);
+      List<SortKey> order =
+          SortKey.adopted(below, SortKey.then(table.order(), rows.naturalOrder()), rows.focus());
+      Amounts position =
+          Ordinal.of(below.where(Sequences.exists(below, item)), List.of(), order, fromLast);
+      return ((Atom.Numeric) inner.adopt(Atom.Numeric.of(position), nodes)).amounts();
+    }
+    return Mapping.UNKNOWN_PLACE.apply(fromLast);
   }
 
   /** The items of a sorted or grouped sequence in a range of positions. */

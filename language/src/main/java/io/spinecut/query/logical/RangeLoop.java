@@ -1,0 +1,287 @@
+package io.spinecut.query.logical;
+
+import io.spinecut.query.logical.Expr.Relation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the items of a sequence in a range of positions give, one after another. It is the common
+ * form of {@code $s[position() <= $i]/x}, {@code subsequence($s, 1, $i) ! x} and {@code for $y at
+ * $j in $s where $j <= $i return $y/x}.
+ *
+ * @param parent null unless the positions count among each of these nodes' children, so that the
+ *     form holds only if there is at most one
+ * @param item the variable by which the body knows an item
+ * @param counter the same for its position
+ */
+public record RangeLoop(
+    Expr sequence,
+    @Nullable Expr parent,
+    List<Bound> bounds,
+    String item,
+    String counter,
+    Expr body,
+    Yield gives) {
+  /** The functions that take such a range in linear time. */
+  public static final Set<String> AGGREGATES =
+      Set.of("sum", "count", "avg", "min", "max", "exists", "empty");
+
+  // No variable that a query can write has a space in its name.
+  private static final String ITEM = "item in range";
+  private static final String COUNTER = "position in range";
+
+  /** The functions that are often a path's last step, and give no nodes. */
+  private static final Set<String> GIVING_VALUES =
+      Set.of(
+          "number data string string-length count sum avg min max abs round floor ceiling to-unix-time"
+              .split(" "));
+
+  /** An item's position has to stand in the relation to the limit. */
+  public record Bound(Relation relation, Expr limit) {}
+
+  /** What the body gives. A path drops a node that it has already, and a loop doesn't. */
+  public enum Yield {
+    /** The item or nothing. */
+    ITEM,
+    /** A path's nodes, which items share only if they are the same node. */
+    OWN_NODES,
+    /** Something made of those. */
+    OF_OWN_NODES,
+    /** Something made of nodes that several items may share. */
+    OF_SHARED_NODES,
+    /** Anything else, with no path from several items at once. */
+    ANY
+  }
+
+  /** Null unless the expression has this form. */
+  public static @Nullable RangeLoop of(Expr expr) {
+    int at = expr.position();
+    return switch (expr) {
+      case Expr.Filter(_, Expr base, Expr test) ->
+          onPositions(base, null, test) instanceof RangeLoop loop
+              ? loop
+              : of(base) instanceof RangeLoop loop ? loop.filtered(test) : null;
+      case Expr.Call(_, String name, List<Expr> given)
+          when name.equals("subsequence") && (given.size() == 2 || given.size() == 3) ->
+          subsequence(at, given);
+      case Expr.Call(_, String name, List<Expr> given)
+          when name.equals("data") && given.size() == 1 ->
+          of(given.getFirst()) instanceof RangeLoop loop
+              ? loop.mapped(new Expr.Call(at, name, List.of(loop.body)))
+              : null;
+      case Expr.Path path when !Exprs.usesPosition(path.right()) ->
+          of(path.left()) instanceof RangeLoop loop ? loop.along(path) : onChildren(path);
+      case Expr.SimpleMap(_, Expr left, Expr right) when !Exprs.usesPosition(right) ->
+          of(left) instanceof RangeLoop loop && !loop.captures(right)
+              ? loop.mapped(new Expr.SimpleMap(at, loop.body, right))
+              : null;
+      case Expr.Flwor flwor
+          when !flwor.clauses().isEmpty()
+              && flwor.clauses().getFirst() instanceof Clause.For first
+              && flwor.clauses().stream().noneMatch(Clause::takesAllTuples) ->
+          first.counter() instanceof String counter
+              ? onCounter(flwor, first, counter)
+              : of(first.source()) instanceof RangeLoop loop ? loop.looped(flwor, first) : null;
+      default -> null;
+    };
+  }
+
+  /** The variables from outside that the body uses. */
+  public Set<String> usedByBody() {
+    Set<String> names = FreeVariables.of(body);
+    names.remove(item);
+    names.remove(counter);
+    return names;
+  }
+
+  /** The same for the bounds. */
+  public Set<String> usedByBounds() {
+    return FreeVariables.of(new Expr.Sequence(0, bounds.stream().map(Bound::limit).toList()));
+  }
+
+  public RangeLoop mapped(Expr other) {
+    return with(
+        other,
+        switch (gives) {
+          case ITEM, ANY -> Yield.ANY;
+          case OWN_NODES, OF_OWN_NODES -> Yield.OF_OWN_NODES;
+          case OF_SHARED_NODES -> Yield.OF_SHARED_NODES;
+        });
+  }
+
+  private RangeLoop with(Expr other, Yield kind) {
+    return new RangeLoop(sequence, parent, bounds, item, counter, other, kind);
+  }
+
+  private @Nullable RangeLoop filtered(Expr test) {
+    return Exprs.isCondition(test) && !Exprs.usesPosition(test) && !captures(test)
+        ? with(new Expr.Filter(test.position(), body, test), gives)
+        : null;
+  }
+
+  private @Nullable RangeLoop along(Expr.Path path) {
+    if (captures(path.right())) {
+      return null;
+    }
+    Expr longer = new Expr.Path(path.position(), body, path.right());
+    if (gives != Yield.ITEM && gives != Yield.OWN_NODES) {
+      return with(longer, Yield.OF_SHARED_NODES);
+    }
+    return with(
+        longer,
+        staysOwn(path.right())
+            ? Yield.OWN_NODES
+            : givesValues(path.right()) ? Yield.OF_OWN_NODES : Yield.OF_SHARED_NODES);
+  }
+
+  private @Nullable RangeLoop looped(Expr.Flwor flwor, Clause.For first) {
+    List<Clause> clauses = new ArrayList<>(flwor.clauses());
+    clauses.set(0, new Clause.For(first.position(), first.variable(), null, body));
+    return captures(flwor)
+        ? null
+        : mapped(new Expr.Flwor(flwor.position(), List.copyOf(clauses), flwor.result()));
+  }
+
+  /** Whether an expression would mean something else inside the body. */
+  private boolean captures(Expr expr) {
+    return !Collections.disjoint(FreeVariables.of(expr), List.of(item, counter));
+  }
+
+  private static boolean staysOwn(Expr step) {
+    return step instanceof Expr.Step(_, Axis axis, _, _)
+        && (axis == Axis.CHILD || axis == Axis.ATTRIBUTE || axis == Axis.SELF);
+  }
+
+  private static boolean givesValues(Expr step) {
+    return switch (step) {
+      case Expr.Arithmetic _, Expr.Negation _, Expr.NumberLiteral _, Expr.Parameter _ -> true;
+      case Expr.Call(_, String name, _) -> name.startsWith("xs:") || GIVING_VALUES.contains(name);
+      default -> false;
+    };
+  }
+
+  private static RangeLoop plain(Expr sequence, @Nullable Expr parent, List<Bound> bounds) {
+    Expr item = new Expr.Variable(sequence.position(), ITEM);
+    return new RangeLoop(sequence, parent, List.copyOf(bounds), ITEM, COUNTER, item, Yield.ITEM);
+  }
+
+  private static RangeLoop subsequence(int at, List<Expr> given) {
+    Expr start = new Expr.Call(at, "round", List.of(given.get(1)));
+    List<Bound> bounds = new ArrayList<>(List.of(new Bound(Relation.GREATER_OR_EQUAL, start)));
+    if (given.size() == 3) {
+      Expr length = new Expr.Call(at, "round", List.of(given.getLast()));
+      bounds.add(
+          new Bound(Relation.LESS, new Expr.Arithmetic(at, Expr.Operator.ADD, start, length)));
+    }
+    return plain(given.getFirst(), null, bounds);
+  }
+
+  private static @Nullable RangeLoop onChildren(Expr.Path path) {
+    return path.right() instanceof Expr.Step step
+            && step.axis() == Axis.CHILD
+            && Exprs.withoutLastPredicate(path) instanceof Exprs.Filtered(Expr base, Expr test)
+        ? onPositions(base, path.left(), test)
+        : null;
+  }
+
+  private static @Nullable RangeLoop onPositions(Expr base, @Nullable Expr parent, Expr test) {
+    List<Bound> bounds = new ArrayList<>();
+    List<Expr> others =
+        takeBounds(
+            test,
+            it ->
+                it instanceof Expr.Call(_, String name, var none)
+                    && name.equals("position")
+                    && none.isEmpty(),
+            it -> !Exprs.usesContextItem(it),
+            bounds);
+    RangeLoop loop = bounds.isEmpty() ? null : plain(base, parent, bounds);
+    for (Expr other : others) {
+      loop = loop == null ? null : loop.filtered(other);
+    }
+    return loop;
+  }
+
+  private static @Nullable RangeLoop onCounter(Expr.Flwor flwor, Clause.For first, String counter) {
+    List<Bound> bounds = new ArrayList<>();
+    List<Clause> rest = new ArrayList<>();
+    boolean isLeading = true;
+    for (Clause clause : flwor.clauses().subList(1, flwor.clauses().size())) {
+      isLeading &= clause instanceof Clause.Where;
+      if (isLeading && clause instanceof Clause.Where(int at, Expr test)) {
+        takeBounds(
+                test,
+                it -> it instanceof Expr.Variable(_, String name) && name.equals(counter),
+                it -> Collections.disjoint(FreeVariables.of(it), first.binds()),
+                bounds)
+            .forEach(other -> rest.add(new Clause.Where(at, other)));
+      } else {
+        rest.add(clause);
+      }
+    }
+    boolean givesItem =
+        flwor.result() instanceof Expr.Variable(_, String name)
+            && name.equals(first.variable())
+            && isLeading;
+    Expr body =
+        rest.isEmpty()
+            ? flwor.result()
+            : new Expr.Flwor(flwor.position(), List.copyOf(rest), flwor.result());
+    return bounds.isEmpty()
+        ? null
+        : new RangeLoop(
+            first.source(),
+            null,
+            List.copyOf(bounds),
+            first.variable(),
+            counter,
+            body,
+            givesItem ? Yield.ITEM : Yield.ANY);
+  }
+
+  /** Adds the bounds among the conditions that {@code and} joins, and returns the others. */
+  private static List<Expr> takeBounds(
+      Expr test, Predicate<Expr> isPosition, Predicate<Expr> isLimit, List<Bound> bounds) {
+    if (test instanceof Expr.And(_, Expr left, Expr right)) {
+      List<Expr> others = new ArrayList<>(takeBounds(left, isPosition, isLimit, bounds));
+      others.addAll(takeBounds(right, isPosition, isLimit, bounds));
+      return others;
+    }
+    if (!(test
+        instanceof Expr.Comparison(_, Relation written, boolean general, Expr left, Expr right))) {
+      return List.of(test);
+    }
+    boolean isTurned = isPosition.test(right);
+    Expr limit = isTurned ? left : right;
+    Relation relation = isTurned ? converse(written) : written;
+    if (!(isTurned || isPosition.test(left))
+        || !isLimit.test(limit)
+        || relation == Relation.NOT_EQUAL) {
+      return List.of(test);
+    }
+    if (relation != Relation.EQUAL) {
+      bounds.add(new Bound(relation, limit));
+    } else if (general && limit instanceof Expr.Range(_, Expr from, Expr to)) {
+      bounds.add(new Bound(Relation.GREATER_OR_EQUAL, from));
+      bounds.add(new Bound(Relation.LESS_OR_EQUAL, to));
+    } else {
+      return List.of(test);
+    }
+    return List.of();
+  }
+
+  /** The relation that holds with the sides exchanged. */
+  public static Relation converse(Relation relation) {
+    return switch (relation) {
+      case LESS -> Relation.GREATER;
+      case LESS_OR_EQUAL -> Relation.GREATER_OR_EQUAL;
+      case GREATER -> Relation.LESS;
+      case GREATER_OR_EQUAL -> Relation.LESS_OR_EQUAL;
+      case EQUAL, NOT_EQUAL -> relation;
+    };
+  }
+}

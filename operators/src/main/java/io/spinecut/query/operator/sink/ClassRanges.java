@@ -1,0 +1,60 @@
+package io.spinecut.query.operator.sink;
+
+import io.spinecut.query.exchange.ByPartition;
+import io.spinecut.query.exchange.Partitioned;
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.group.RangeTotals;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.physical.Frame;
+import java.util.List;
+
+/**
+ * Totals over ranges of positions. A class's items and its ranges meet in one partition, and each
+ * row then looks its own range up. After the class, an item's key is its position, and a range's
+ * are its first and its last.
+ */
+public final class ClassRanges extends Partitioned implements ByPartition {
+  private final ClassRows items;
+  private final ClassRows ranges;
+  private final List<NumberCombiner> kinds;
+
+  private ClassRanges(ClassRows items, ClassRows ranges, List<NumberCombiner> kinds) {
+    super("totals by range", List.of(kinds), tables(items, ranges, kinds));
+    this.items = items;
+    this.ranges = ranges;
+    this.kinds = kinds;
+  }
+
+  /** A group for each range, with a total of some kind for each of the items' numbers. */
+  public static ClassRanges totals(ClassRows items, ClassRows ranges, List<NumberCombiner> kinds) {
+    return new ClassRanges(items, ranges, kinds);
+  }
+
+  /** A group for each item, whose total is how many ranges it is in. */
+  public static ClassRanges cover(ClassRows items, ClassRows ranges) {
+    return new ClassRanges(items, ranges, List.of());
+  }
+
+  private static List<Partitioned> tables(
+      ClassRows items, ClassRows ranges, List<NumberCombiner> kinds) {
+    return kinds.isEmpty() ? List.of(items, ranges) : List.of(ranges, items);
+  }
+
+  @Override
+  public List<Partitioned> tables() {
+    return tables(items, ranges, kinds);
+  }
+
+  @Override
+  public GroupTable start() {
+    return kinds.isEmpty()
+        ? RangeTotals.results(items.width() + 1, 1)
+        : RangeTotals.results(items.width() + 2, kinds.size());
+  }
+
+  @Override
+  public GroupTable collect(GroupTable partial, Frame frame) {
+    var totals = new RangeTotals(frame.get(items), frame.get(ranges), items.width());
+    return kinds.isEmpty() ? totals.cover() : totals.of(kinds);
+  }
+}

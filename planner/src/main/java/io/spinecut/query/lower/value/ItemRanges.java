@@ -1,0 +1,84 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Gathers;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.sink.ClassRanges;
+import io.spinecut.query.operator.sink.ClassRows;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * For each row in hand, a range of positions in an {@link OuterSequence}.
+ *
+ * @param first the whole number at which it starts. Where either end has none, it is empty
+ */
+public record ItemRanges(
+    Context context, Context owner, OuterSequence.Item item, Amounts first, Amounts last) {
+  /** Numbers on the items' rows, and how to total them. */
+  public record Share(NumberCombiner kind, Amounts amounts) {}
+
+  /**
+   * The items' rows. Only those in a live row's range can fail, but like a join it first
+   * {@linkplain Compilation#hopes hopes} that none does.
+   */
+  public Context itemRows() {
+    if (context.compilation().choosesToHope() || isEmpty()) {
+      return item.rows().liveOnly(Mask.of(!isEmpty()));
+    }
+    ClassRows items = items(List.of());
+    var cover = ClassRanges.cover(items, ranges(context.ifAsked()));
+    return item.rows()
+        .liveOnly(onRows(item.rows(), Amounts.of(items.totalIn(cover, 0))).atLeast(1));
+  }
+
+  /** Each share's total over each row's range. An empty range has none. */
+  public List<Amounts> totals(List<Share> shares) {
+    List<Share> given =
+        shares.stream().filter(it -> !it.amounts.valid().isNone()).distinct().toList();
+    if (isEmpty() || given.isEmpty()) {
+      return shares.stream().map(_ -> Amounts.NONE).toList();
+    }
+    ClassRows ranges = ranges(context);
+    var totals = ClassRanges.totals(items(given), ranges, given.stream().map(Share::kind).toList());
+    return shares.stream()
+        .map(given::indexOf)
+        .map(at -> at < 0 ? Amounts.NONE : onRows(context, Amounts.of(ranges.totalIn(totals, at))))
+        .toList();
+  }
+
+  /** A context of one row has its values as constants, though a sink needs the document node. */
+  private static Amounts onRows(Context rows, Amounts amounts) {
+    return rows.focus().isSingle() ? Gathers.MAXIMUM.whole(amounts) : amounts;
+  }
+
+  private boolean isEmpty() {
+    return context.wanted().and(first.valid()).and(last.valid()).isNone()
+        || item.rows().wanted().and(item.position().valid()).isNone();
+  }
+
+  private ClassRows items(List<Share> shares) {
+    return table(item.rows(), List.of(item.position()), shares);
+  }
+
+  private ClassRows ranges(Context rows) {
+    return table(rows, List.of(first, last), List.of());
+  }
+
+  private ClassRows table(Context all, List<Amounts> positions, List<Share> shares) {
+    Context rows = all.onRows();
+    List<Atom> keys = new ArrayList<>(Ordinal.orOneClass(OuterSequence.keys(owner, rows)));
+    int width = keys.size();
+    Mask kept = rows.wanted();
+    for (Amounts position : positions) {
+      keys.add(Atom.Numeric.of(position));
+      kept = kept.and(position.valid());
+    }
+    return new ClassRows(
+        kept.operator(),
+        width,
+        GroupMembers.fields(rows, keys),
+        shares.stream().map(it -> it.amounts.operator()).toList());
+  }
+}
