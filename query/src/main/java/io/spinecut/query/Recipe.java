@@ -1,5 +1,6 @@
 package io.spinecut.query;
 
+import io.spinecut.results.store.RunShelf;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Shortcuts;
 import io.spinecut.query.engine.WantedRows;
@@ -100,7 +101,7 @@ record Recipe(Plan plan, Guarding guarding, byte[] shared) {
     byte[] shelf = Wire.readBytes(in);
     Arguments arguments = new Arguments(readValues(in));
     Plan plan = kept.get(ByteBuffer.wrap(shared), arguments, () -> plan(shared, arguments));
-    return plan.bind(shelf.length == 0 ? arguments : arguments.with(shelves.open(shelf)));
+    return plan.bind(shelf.length == 0 ? arguments : arguments.with(RunShelf.or(shelves).open(shelf)));
   }
 
   private static Plan plan(byte[] shared, Arguments arguments) {

@@ -2,6 +2,8 @@ package io.spinecut.cluster.derive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.grpc.Channel;
@@ -51,6 +53,8 @@ import org.jspecify.annotations.Nullable;
  * upload has ended.
  */
 public final class Derivations implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Derivations.class);
+
   private static final int MOST_RUNNING = 8;
   private static final int MOST_OF_ONE_USER = 4;
   private static final int UPDATE_TRIES = 3;
@@ -353,9 +357,10 @@ public final class Derivations implements AutoCloseable {
     try (var source = new StoredSource(versions, uploads.exports(), job.crew, runner)) {
       outcome = derivation.draft(source, job.crew);
     }
-    job.crew.begin("sealing", 0);
+    job.crew.begin("sealing");
     job.assembly.commit(
         outcome.origin().setSourceVersion(versions.own().getNumber()).build(), durations);
+    LOG.info("{} was made: {}", job.name.document, job.crew.timeline());
     return outcome;
   }
 

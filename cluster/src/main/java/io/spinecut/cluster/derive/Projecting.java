@@ -71,6 +71,7 @@ public final class Projecting implements Derivation {
   private Outcome build(Source source, Crew crew) {
     Root root = source.isXml() ? source.root() : Root.JSON_ARRAY;
     ProjectionPlan plan = ProjectionPlan.of(definition, source.isXml(), root.rows(), source::page);
+    crew.begin("sorting");
     List<Run> runs = source.sortIntoRuns(plan.listings());
     List<KeyRange> slices =
         SortedRows.ranges(runs, rangeBytes(runs, plan.projection(), crew), crew, source.shelf());
@@ -119,12 +120,11 @@ public final class Projecting implements Derivation {
     Projection projection = Projection.fromBytes(description.toByteArray());
     Buffer text = Slices.begin(slice, Math.toIntExact(textBytes(rows.merge().runs(), projection)));
     var writer = new ProjectionText(projection, text.appender());
-    Cells cells = new Cells();
     rows.forEachRow(
-        earlier -> writer.skip(earlier.cells(cells)),
+        writer::skip,
         row -> {
           pause.run();
-          writer.write(row.cells(cells));
+          writer.write(row);
         });
     boolean isFirst = slice.getSlice() == 0;
     boolean isLast = slice.getSlice() == slice.getSlices() - 1;

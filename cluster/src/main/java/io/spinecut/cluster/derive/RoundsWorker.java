@@ -1,5 +1,6 @@
 package io.spinecut.cluster.derive;
 
+import io.spinecut.cluster.scheduler.RightOfWay;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
@@ -38,6 +39,7 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
   private final IngestWorker ingest;
   private final IngestEndpoint memory;
   private final IngestWorker.Compute compute;
+  private final RightOfWay rightOfWay;
   private final Shelf.Opener opener;
   private final Cache<Long, ByteString> sharedAddresses =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(16).build();
@@ -46,7 +48,9 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
       IngestWorker ingest,
       IngestEndpoint memory,
       IngestWorker.Compute compute,
+      RightOfWay rightOfWay,
       Shelf.Opener opener) {
+    this.rightOfWay = rightOfWay;
     this.ingest = ingest;
     this.memory = memory;
     this.compute = compute;
@@ -68,6 +72,9 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
     }
     Shelf.Opener shelves =
         own -> opener.open(ByteString.copyFrom(own).concat(shared).toByteArray());
+    if (task.hasMerge() || task.hasProject()) {
+      rightOfWay.noteBuild();
+    }
     long bytes = task.getInputsList().stream().mapToLong(Input::getBytes).sum();
     if (task.hasEdit()) {
       return memory.within(
@@ -79,20 +86,23 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
 
   private Report perform(Task task, Shelf.Opener shelves) {
     return switch (task.getStepCase()) {
-      case MERGE -> merge(task.getInputs(0), shelves);
+      case MERGE -> merge(task.getInputs(0), task.getMerge(), shelves);
       case PROJECT -> project(task, shelves);
       default -> task.hasDrafting() ? draft(task, spell(task, shelves)) : scatter(task, shelves);
     };
   }
 
-  private Report merge(Input input, Shelf.Opener shelves) {
+  private Report merge(Input input, int blockBytes, Shelf.Opener shelves) {
     Merge merge = SortedRows.fetchMerge(input, shelves);
-    return SortedRows.deliver(compute(() -> merge.runInMemory(compute::giveWay)), input, shelves);
+    return SortedRows.deliver(compute(() -> merge.runInMemory(blockBytes, compute::giveWay)), input, shelves);
   }
 
   private Report project(Task task, Shelf.Opener shelves) {
     Projecting.Spelled slice = spellGroups(task, shelves);
-    return draft(task, slice.text()).toBuilder().setFindings(slice.findings()).build();
+    Report drafted = draft(task, slice.text());
+    // The draft has yet to be copied and sealed.
+    rightOfWay.noteBuild();
+    return drafted.toBuilder().setFindings(slice.findings()).build();
   }
 
   private Projecting.Spelled spellGroups(Task task, Shelf.Opener shelves) {
@@ -117,15 +127,9 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
   }
 
   private Report draft(Task task, Passage passage) {
-    SourceSlice slice = passage.toSlice();
-    TokenizeRequest request =
-        TokenizeRequest.newBuilder()
-            .setTarget(task.getDrafting().getTarget())
-            .setProlog(ByteString.copyFrom(passage.prolog().toBytes()))
-            .setContext(ByteString.copyFrom(slice.context()))
-            .setPayloadBytes(slice.payload().remaining())
-            .build();
-    return Report.newBuilder().setDraft(ingest.tokenize(request, slice.bytes(), () -> {})).build();
+    return Report.newBuilder()
+        .setDraft(ingest.draft(task.getDrafting().getTarget(), passage.prolog(), passage.toSlice()))
+        .build();
   }
 
   private Passage spell(Task task, Shelf.Opener shelves) {

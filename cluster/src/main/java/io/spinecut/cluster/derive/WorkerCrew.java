@@ -42,6 +42,8 @@ final class WorkerCrew implements Crew {
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
   private final AtomicReference<Derivations.Progress> progress =
       new AtomicReference<>(new Derivations.Progress("reading", 1, 0, 0));
+  private String endedStages = "";
+  private long stageBeganNanos = System.nanoTime();
 
   WorkerCrew(
       Assembly assembly, StoredResults results, Function<String, Channel> channels, String user) {
@@ -55,7 +57,20 @@ final class WorkerCrew implements Crew {
     return Objects.requireNonNull(progress.get());
   }
 
-  void begin(String stage, int tasks) {
+  /** How long each stage has taken. */
+  synchronized String timeline() {
+    long millis = (System.nanoTime() - stageBeganNanos) / 1_000_000;
+    return "%s%s %d ms".formatted(endedStages, progress().stage(), millis);
+  }
+
+  @Override
+  public void begin(String stage) {
+    begin(stage, 0);
+  }
+
+  synchronized void begin(String stage, int tasks) {
+    endedStages = timeline() + ", ";
+    stageBeganNanos = System.nanoTime();
     progress.updateAndGet(last -> new Derivations.Progress(stage, last.round() + 1, tasks, 0));
   }
 
@@ -87,6 +102,12 @@ final class WorkerCrew implements Crew {
   public List<Report> run(String stage, int count, IntFunction<Task.Builder> tasks) {
     begin(stage, count);
     return assembly.compute(count, (at, worker) -> perform(tasks.apply(at), worker));
+  }
+
+  @Override
+  public List<Report> runNear(String stage, List<Long> disks, IntFunction<Task.Builder> tasks) {
+    begin(stage, disks.size());
+    return assembly.computeNear(disks, (at, worker) -> perform(tasks.apply(at), worker));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -123,6 +124,36 @@ public final class Assembly {
                       going.accept(worker);
                       return task.apply(at, worker);
                     }));
+  }
+
+  /**
+   * The same with a task for each of some disks. It goes to that disk's worker, unless that one is
+   * in trouble.
+   */
+  public <T> List<T> computeNear(List<Long> disks, BiFunction<Integer, Member, T> task) {
+    Map<Long, Integer> counts = new HashMap<>();
+    int[] turns = disks.stream().mapToInt(it -> counts.merge(it, 1, Integer::sum)).toArray();
+    // Only some run at once, so the disks take turns.
+    List<Integer> order =
+        IntStream.range(0, turns.length)
+            .boxed()
+            .sorted(Comparator.comparingInt(at -> turns[at]))
+            .toList();
+    var results = new AtomicReferenceArray<T>(turns.length);
+    List<T> inTurns =
+        each(
+            turns.length,
+            (place, going) ->
+                services
+                    .newFiles()
+                    .computeAt(
+                        disks.get(order.get(place)),
+                        worker -> {
+                          going.accept(worker);
+                          return task.apply(order.get(place), worker);
+                        }));
+    IntStream.range(0, turns.length).forEach(at -> results.set(order.get(at), inTurns.get(at)));
+    return IntStream.range(0, turns.length).mapToObj(results::get).toList();
   }
 
   /** Has all of the document's slices drafted, on three machines each. */

@@ -111,7 +111,7 @@ public final class IngestWorker {
   }
 
   /** Drafts a slice that this worker has cut itself. */
-  Product draft(Target target, Prolog prolog, SourceSlice slice) {
+  public Product draft(Target target, Prolog prolog, SourceSlice slice) {
     return produce(
         content -> store.write(target, FileName.Kind.DRAFT, slice.from().offset(), content),
         out -> prolog.tokenize(slice, out, tiles).toBytes(),

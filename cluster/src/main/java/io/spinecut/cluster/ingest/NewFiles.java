@@ -159,6 +159,19 @@ final class NewFiles {
     });
   }
 
+  /** The same on the worker with this disk, unless that is suspected. */
+  <T> T computeAt(long disk, Function<Member, T> work) {
+    return persist(() -> {
+      List<Member> team = team(List.of(disk));
+      Member worker =
+          team.stream()
+              .filter(it -> it.getDiskId() == disk && !roster.suspects().contains(it))
+              .findFirst()
+              .orElseGet(() -> roster.idlest(team));
+      return occupy(worker, () -> work.apply(worker));
+    });
+  }
+
   /**
    * Asks three workers afresh, by disk id, whether they have the files, and has them copy what they
    * lack from the holders, or else from the others. Returns the three that said yes.

@@ -88,7 +88,7 @@ public final class WorkerStorage implements AutoCloseable {
     long memoryBytes =
         Math.min(MemoryUse.SLICES.limit(), SLICE_BYTES_PER_CORE * runtime.availableProcessors());
     var endpoint = new IngestEndpoint(ingest, memoryBytes);
-    rounds = shelves -> new RoundsWorker(ingest, endpoint, compute, shelves);
+    rounds = shelves -> new RoundsWorker(ingest, endpoint, compute, rightOfWay, shelves);
     var slices = ServerInterceptors.intercept(endpoint, rightOfWay);
     int readers = Math.clamp(HeapShare.FETCHERS.bytes() / HEAP_BYTES_PER_READER, 1, 2 * threads);
     var fetcher =

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.results;
 
+import io.spinecut.cluster.storage.proto.Target;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.BindableService;
 import io.grpc.ServerServiceDefinition;
@@ -64,10 +65,12 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
   public void put(PutRequest request) {
     FileName file = FileName.parse(request.getFile());
     space.requireRoom(request.getUpload(), file.length());
-    store.write(
-        Holdings.target(request.getDisk(), Holdings.drafts(request.getUpload())),
-        file,
-        request.getContent()::writeTo);
+    Target target = Holdings.target(request.getDisk(), Holdings.drafts(request.getUpload()));
+    if (ResultSpace.isOfBuild(request.getUpload())) {
+      store.writeUnsynced(target, file, request.getContent()::writeTo);
+    } else {
+      store.write(target, file, request.getContent()::writeTo);
+    }
   }
 
   @Override

@@ -139,6 +139,12 @@ final class WorkerShelf implements Shelf {
             .formatted(Conventions.COPIES, machines, causes));
   }
 
+  /** The ID of a disk. */
+  @Override
+  public long homeOf(Run run) {
+    return run.files().findFirst().map(it -> ShelvedFile.parse(it).disks().getFirst()).orElse(0L);
+  }
+
   @Override
   public byte[] read(Extent extent) {
     ShelfAddress known = address;

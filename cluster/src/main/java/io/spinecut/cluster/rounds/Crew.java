@@ -23,12 +23,20 @@ public interface Crew {
 
   StoredResults.Temporary newShelf();
 
+  /** Tells the user what is going on, where that is no round of these tasks. */
+  default void begin(String stage) {}
+
   /**
    * Runs so many tasks, and gives their reports in order.
    *
    * @param stage tells the user what is going on
    */
   List<Report> run(String stage, int count, IntFunction<Task.Builder> tasks);
+
+  /** The same with one task for each of some disks' IDs, which is best run where that disk is. */
+  default List<Report> runNear(String stage, List<Long> disks, IntFunction<Task.Builder> tasks) {
+    return run(stage, disks.size(), tasks);
+  }
 
   /** Runs the tasks that write the new document's slices, as the last round, for their findings. */
   List<Findings> draft(Frame frame, int count, IntFunction<Task.Builder> tasks);

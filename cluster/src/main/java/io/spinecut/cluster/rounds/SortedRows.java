@@ -15,22 +15,33 @@ import java.util.List;
 
 /** Brings the sorted runs that a query has left to the tasks that each read one range of keys. */
 public final class SortedRows {
+  /** A range wastes about one block of each merged run, so it should read several. */
+  private static final int BLOCKS_PER_RUN = 8;
+
+  /** The coordinator has the bounds of every block in memory. */
+  private static final int LEAST_BLOCK_BYTES = 16 << 10;
+
+  private static final int MOST_BLOCK_BYTES = 64 << 10;
+
   private SortedRows() {}
 
-  /** Ranges of about so many bytes. If the runs are very many, the crew first merges them. */
+  /** Ranges of about so many bytes. If the runs are many, each worker first merges its own. */
   public static List<KeyRange> ranges(List<Run> runs, long bytes, Crew crew, Shelf shelf) {
-    return KeyRange.of(runs, bytes, merges -> merge(merges, crew, shelf));
+    long homes = Math.max(1, runs.stream().mapToLong(shelf::homeOf).distinct().count());
+    int blockBytes = Math.clamp(bytes / BLOCKS_PER_RUN / homes, LEAST_BLOCK_BYTES, MOST_BLOCK_BYTES);
+    return KeyRange.of(runs, bytes, shelf::homeOf, merges -> merge(merges, blockBytes, crew, shelf));
   }
 
-  private static List<Run> merge(List<Merge> merges, Crew crew, Shelf shelf) {
-    return crew.run("merging", merges.size(), at -> taskOf(merges.get(at), shelf)).stream()
+  private static List<Run> merge(List<Merge> merges, int blockBytes, Crew crew, Shelf shelf) {
+    List<Long> disks = merges.stream().map(it -> shelf.homeOf(it.runs().getFirst())).toList();
+    return crew.runNear("merging", disks, at -> taskOf(merges.get(at), blockBytes, shelf)).stream()
         .map(it -> Wire.decode(it.getDeliveries(0).getRun().toByteArray(), Run::read))
         .toList();
   }
 
-  private static Task.Builder taskOf(Merge merge, Shelf shelf) {
+  private static Task.Builder taskOf(Merge merge, int blockBytes, Shelf shelf) {
     return Task.newBuilder()
-        .setMerge(true)
+        .setMerge(blockBytes)
         .addInputs(input(Wire.encode(merge::write), merge.bytes(), shelf));
   }
 

@@ -39,6 +39,11 @@ final class Holdup {
     }
   }
 
+  /** For work that can't spare the gaps between spells. */
+  void stopLingering() {
+    lingerNanos = 0;
+  }
+
   /** How long to wait before asking again, or 0 to go ahead. */
   long nanosLeft(long now) {
     advance(now);

@@ -23,11 +23,15 @@ import java.util.concurrent.locks.ReentrantLock;
  * channel starts. Both must be on threads that may block.
  */
 public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
+  /** Longer than one of a build's tasks, or the wait for its next stage. */
+  private static final long BUILD_GRACE_NANOS = 5_000_000_000L;
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition clear = lock.newCondition();
   private final Holdup holdup = new Holdup(System.nanoTime());
   private boolean busy;
   private volatile boolean mayHoldBack;
+  private volatile long buildNotedNanos = System.nanoTime() - BUILD_GRACE_NANOS;
   private int claims;
 
   /** A query's hold on the way. */
@@ -52,6 +56,19 @@ public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
     }
   }
 
+  /**
+   * A projection is being built here, which is what will end the long queries. So for a while only
+   * short ones have the right of way. All other background work gains with it, since the build
+   * shares its threads and its memory.
+   */
+  public void noteBuild() {
+    buildNotedNanos = System.nanoTime();
+  }
+
+  boolean isBuilding() {
+    return System.nanoTime() - buildNotedNanos < BUILD_GRACE_NANOS;
+  }
+
   /** The caller makes one call at a time. */
   void setBusy(boolean isBusy) {
     if (isBusy == busy) {
@@ -63,6 +80,9 @@ public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
       mayHoldBack = true;
       holdup.setBusy(isBusy, System.nanoTime());
       if (!isBusy) {
+        if (isBuilding()) {
+          holdup.stopLingering();
+        }
         clear.signalAll();
       }
     } finally {

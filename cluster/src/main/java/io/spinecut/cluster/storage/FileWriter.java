@@ -46,7 +46,8 @@ final class FileWriter extends OutputStream {
     }
   }
 
-  private void drain() throws IOException {
+  /** Hands the rest to the file. Closing doesn't. */
+  void drain() throws IOException {
     file.write(block, 0, buffered);
     buffered = 0;
   }

@@ -219,12 +219,17 @@ public final class WorkerStore implements AutoCloseable {
 
   /** Stores a new file durably, and names it after its content. */
   public FileName write(Target target, FileName.Kind kind, long number, Content content) {
-    return write(target, kind, number, null, content);
+    return write(target, kind, number, null, true, content);
   }
 
   /** Stores a copy of a file durably, unless the content doesn't match the name. */
   public void write(Target target, FileName name, Content content) {
-    write(target, name.kind(), name.number(), name, content);
+    write(target, name.kind(), name.number(), name, true, content);
+  }
+
+  /** The same for a file that can be made again, and that a crash may therefore lose or damage. */
+  public void writeUnsynced(Target target, FileName name, Content content) {
+    write(target, name.kind(), name.number(), name, false, content);
   }
 
   private FileName write(
@@ -232,6 +237,7 @@ public final class WorkerStore implements AutoCloseable {
       FileName.Kind kind,
       long number,
       @Nullable FileName expected,
+      boolean syncs,
       Content content) {
     requireDisk(target);
     Holding holding = target.getHolding();
@@ -260,7 +266,11 @@ public final class WorkerStore implements AutoCloseable {
         if (expected != null && !name.equals(expected)) {
           throw corrupt(expected);
         }
-        file.sync();
+        if (syncs) {
+          file.sync();
+        } else {
+          file.drain();
+        }
       }
       if (expected != null && hasForeignParts(partial, name)) {
         throw corrupt(expected);
@@ -272,7 +282,9 @@ public final class WorkerStore implements AutoCloseable {
         chunks.forget(holding, name);
       }
       deleteQuietly(path(holding, name) + CORRUPT_SUFFIX);
-      sync(holding);
+      if (syncs) {
+        sync(holding);
+      }
       unsyncedRenames.computeIfPresent(holding, (_, count) -> count == 1 ? null : count - 1);
       if (kind == FileName.Kind.ROWS) {
         rowsWritten.accept(holding.getUpload(), name.length());

@@ -227,15 +227,13 @@ class ProjectionsTest {
             .toList();
     var bytes = new ByteArrayOutputStream();
     var sizes = new GroupSizes();
-    List<KeyRange> ranges = KeyRange.of(runs, chunkBytes, shelf::merge);
+    List<KeyRange> ranges = KeyRange.of(runs, chunkBytes, shelf::homeOf, shelf::merge);
     for (int at = 0; at < ranges.size(); at++) {
       var writer = new ProjectionText(plan.projection(), bytes);
       ranges
           .get(at)
           .fetchedFrom(shelf)
-          .forEachRow(
-              row -> writer.skip(row.cells(new Cells())),
-              row -> writer.write(row.cells(new Cells())));
+          .forEachRow(writer::skip, writer::write);
       sizes.append(writer.finish(at == ranges.size() - 1));
     }
     Projection projection = Projection.fromBytes(plan.counted(sizes).toBytes());

@@ -69,6 +69,23 @@ public final class SortKeys {
     bytes[at] = 0;
   }
 
+  /** Fills a buffer with the string that a key begins with, or empties it if there is none. */
+  static void readString(byte[] key, int start, Buffer text) {
+    text.clear();
+    if (key[start] != STRING) {
+      return;
+    }
+    int length = 0;
+    while (key[start + 1 + length] != 0) {
+      length++;
+    }
+    var _ = text.extend(length);
+    byte[] bytes = text.bytes();
+    for (int at = 0; at < length; at++) {
+      bytes[at] = (byte) (key[start + 1 + at] - 1);
+    }
+  }
+
   /** The sign, the place of the first digit, and the digits. */
   private static void addNumber(Buffer key, byte[] text, int start, int end) {
     boolean negative = text[start] == '-';

@@ -41,13 +41,10 @@ public record Block(
   /** About what the objects of a block take. */
   private static final int OVERHEAD_BYTES = 100;
 
-  /** The fastest level that codes entropy, which is what shrinks digits. */
-  private static final int LEVEL = 1;
-
   /** A block of some bytes of an array, which it packs. */
-  static Block carrying(byte[] bytes, int start, int size, int rows, byte[] low, byte[] high) {
+  static Block carrying(byte[] bytes, int start, int size, int rows, byte[] low, byte[] high, Packing packing) {
     byte[] room = Heap.bytes((int) Zstd.compressBound(size));
-    int length = (int) Zstd.compressByteArray(room, 0, room.length, bytes, start, size, LEVEL);
+    int length = packing.pack(bytes, start, size, room);
     byte[] content = Arrays.copyOf(room, length);
     return new Block("", 0, length, checksum(content, 0, length), size, rows, low, high, content);
   }
@@ -84,7 +81,7 @@ public record Block(
 
   Batch unpack(byte[] read, int start, long firstRow) {
     byte[] unpacked = Heap.bytes(size);
-    var _ = Zstd.decompressByteArray(unpacked, 0, size, read, start, length);
+    Packing.unpack(read, start, length, unpacked);
     return new Batch(unpacked, 0, size, rows, firstRow);
   }
 

@@ -8,11 +8,14 @@ import java.util.List;
 public final class Blocks {
   private static final int READS_AT_ONCE = 16;
 
+  /** All of the blocks will be in memory together, so a larger read costs no more of it. */
+  private static final int READ_BYTES = 256 << 10;
+
   private Blocks() {}
 
   /** A block that carries so many records of any kind. */
   public static Block pack(byte[] records, int size, int count) {
-    return Block.carrying(records, 0, size, count, Block.NOTHING, Block.NOTHING);
+    return Block.carrying(records, 0, size, count, Block.NOTHING, Block.NOTHING, Packing.TIGHT);
   }
 
   /** The content of a block that carries it. */
@@ -30,7 +33,7 @@ public final class Blocks {
   /** The run's blocks, each carrying its content. */
   public static List<Block> fetch(Run run, Shelf shelf) {
     List<Block> fetched = new ArrayList<>();
-    new Ahead<>(Extent.of(run).iterator(), READS_AT_ONCE, extent -> fetch(extent, shelf))
+    new Ahead<>(Extent.of(run, READ_BYTES).iterator(), READS_AT_ONCE, extent -> fetch(extent, shelf))
         .forEachRemaining(fetched::addAll);
     return fetched;
   }

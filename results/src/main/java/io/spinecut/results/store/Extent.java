@@ -12,10 +12,14 @@ public record Extent(List<Block> blocks) {
 
   /** The blocks of a run, in as few extents as are worth their memory. */
   static List<Extent> of(Run run) {
+    return of(run, ENOUGH_BYTES);
+  }
+
+  static List<Extent> of(Run run, int enoughBytes) {
     List<Block> blocks = run.blocks();
     List<Extent> extents = new ArrayList<>();
     for (int from = 0, to = 1; from < blocks.size(); from = to++) {
-      while (to < blocks.size() && new Extent(blocks.subList(from, to)).takes(blocks.get(to))) {
+      while (to < blocks.size() && new Extent(blocks.subList(from, to)).takes(blocks.get(to), enoughBytes)) {
         to++;
       }
       extents.add(new Extent(blocks.subList(from, to)));
@@ -23,8 +27,8 @@ public record Extent(List<Block> blocks) {
     return extents;
   }
 
-  private boolean takes(Block next) {
-    return length() < ENOUGH_BYTES
+  private boolean takes(Block next, int enoughBytes) {
+    return length() < enoughBytes
         && !next.isCarried()
         && next.file().equals(file())
         && next.offset() == offset() + length();

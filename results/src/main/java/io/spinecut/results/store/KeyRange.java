@@ -1,5 +1,8 @@
 package io.spinecut.results.store;
 
+import io.spinecut.results.rows.KeyCopies;
+import io.spinecut.results.rows.Cells;
+import java.util.function.ToLongFunction;
 import io.spinecut.results.rows.Rows;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -19,12 +22,13 @@ public record KeyRange(Merge merge, byte[] start) {
   /**
    * Cuts all rows of some runs into ranges of about so many bytes, in order.
    *
+   * @param home names the place where a run is stored
    * @param merger merges some of the runs first, if so many overlap that a range would mostly read
-   *     the rows of others
+   *     the rows of others. If it can, it is given merges whose runs have one home
    */
   public static List<KeyRange> of(
-      List<Run> runs, long bytes, Function<List<Merge>, List<Run>> merger) {
-    return new MergePlan(merger).keyRanges(runs, bytes);
+      List<Run> runs, long bytes, ToLongFunction<Run> home, Function<List<Merge>, List<Run>> merger) {
+    return new MergePlan(merger).keyRanges(runs, bytes, home);
   }
 
   /** The same with its blocks in memory. */
@@ -33,13 +37,14 @@ public record KeyRange(Merge merge, byte[] start) {
   }
 
   /**
-   * Once it is fetched, hands over the rows in order on this thread.
+   * Once it is fetched, hands over the rows' cells in order on this thread.
    *
    * @param earlier takes those just before the range
    */
-  public void forEachRow(Consumer<Rows> earlier, Consumer<Rows> reader) {
+  public void forEachRow(Consumer<Cells> earlier, Consumer<Cells> reader) {
+    var copies = new KeyCopies();
     merge.forEachRow(
-        NoShelf.INSTANCE, row -> (row.compareKeyTo(start) < 0 ? earlier : reader).accept(row));
+        NoShelf.INSTANCE, row -> (row.compareKeyTo(start) < 0 ? earlier : reader).accept(copies.restore(row)));
   }
 
   public void write(DataOutput out) throws IOException {

@@ -23,9 +23,6 @@ public record Merge(List<Run> runs, byte[] from, byte[] to, boolean last) {
   /** How many runs are read before any of their rows is due. */
   private static final int RUNS_AHEAD = 16;
 
-  /** With these, a {@link KeyRange} can read a hundred runs, which saves merging them again. */
-  private static final int SMALL_BLOCK_BYTES = 64 << 10;
-
   /** How many it reads. */
   public long bytes() {
     return runs.stream().mapToLong(Run::bytes).sum();
@@ -58,9 +55,9 @@ public record Merge(List<Run> runs, byte[] from, byte[] to, boolean last) {
    *
    * @param pause is called for each row, and may wait
    */
-  public Run runInMemory(Runnable pause) {
+  public Run runInMemory(int blockBytes, Runnable pause) {
     RunWriter out = new RunWriter(new Packer(NoShelf.INSTANCE, last), !last);
-    out.setBlockBytes(SMALL_BLOCK_BYTES);
+    out.setBlockBytes(blockBytes);
     return write(out, NoShelf.INSTANCE, 0, pause);
   }
 

@@ -1,5 +1,9 @@
 package io.spinecut.results.store;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -74,8 +78,9 @@ final class MergePlan {
     return Run.joining(all);
   }
 
-  List<KeyRange> keyRanges(List<Run> all, long bytes) {
-    List<Run> runs = fewer(inOrder(all), Math.min(bytes, openBytes));
+  List<KeyRange> keyRanges(List<Run> all, long bytes, ToLongFunction<Run> home) {
+    long mostBytes = Math.min(bytes, openBytes);
+    List<Run> runs = fewer(fewerInPlace(inOrder(all), mostBytes, home), mostBytes);
     List<KeyRange> ranges = new ArrayList<>();
     Cut from = Cut.FIRST;
     // At any key, about half of each open block is still to come.
@@ -90,19 +95,39 @@ final class MergePlan {
   private List<Run> fewer(List<Run> runs, long mostBytes) {
     List<Run> left = runs;
     while (left.size() > 2 && mostOpenBytes(left) > mostBytes) {
-      List<List<Run>> groups = new ArrayList<>();
-      long bytes = 0;
-      for (Run run : left) {
-        if (groups.isEmpty() || groups.getLast().size() > 1 && bytes + open(run) > openBytes) {
-          groups.add(new ArrayList<>());
-          bytes = 0;
-        }
-        groups.getLast().add(run);
-        bytes += open(run);
-      }
-      left = inOrder(mergeEach(groups, false));
+      left = inOrder(mergeEach(groups(left), false));
     }
     return left;
+  }
+
+  /** A first round towards that, which moves no rows. It is left out unless it halves the runs. */
+  private List<Run> fewerInPlace(List<Run> runs, long mostBytes, ToLongFunction<Run> home) {
+    if (mostOpenBytes(runs) <= mostBytes) {
+      return runs;
+    }
+    List<List<Run>> groups =
+        runs.stream()
+            .collect(groupingBy(home::applyAsLong, TreeMap::new, toList()))
+            .values()
+            .stream()
+            .flatMap(it -> groups(it).stream())
+            .toList();
+    return 2 * groups.size() <= runs.size() ? inOrder(mergeEach(groups, false)) : runs;
+  }
+
+  /** As many runs at a time as one merge can have open. */
+  private List<List<Run>> groups(List<Run> runs) {
+    List<List<Run>> groups = new ArrayList<>();
+    long bytes = 0;
+    for (Run run : runs) {
+      if (groups.isEmpty() || groups.getLast().size() > 1 && bytes + open(run) > openBytes) {
+        groups.add(new ArrayList<>());
+        bytes = 0;
+      }
+      groups.getLast().add(run);
+      bytes += open(run);
+    }
+    return groups;
   }
 
   /** One run for each list. All of the merges go to the merger at once. */

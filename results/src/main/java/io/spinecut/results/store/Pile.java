@@ -1,5 +1,6 @@
 package io.spinecut.results.store;
 
+import io.spinecut.results.rows.KeyCopies;
 import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.Cells;
 import io.spinecut.results.rows.ColumnSurvey;
@@ -41,6 +42,7 @@ public final class Pile {
   private final boolean lasting;
   private final Runnable pause;
   private final ColumnSurvey[] columns;
+  private final @Nullable KeyCopies copies;
   private final Cells cells = new Cells();
   private final NavigableSet<byte[]> cuts = new TreeSet<>(Arrays::compareUnsigned);
   private final List<Run> stored = new ArrayList<>();
@@ -64,6 +66,7 @@ public final class Pile {
     this.shelf = shelf;
     this.lasting = lasting;
     excerpt = shelf instanceof Sieve sieve ? new Excerpt(sieve) : null;
+    copies = shelf instanceof RunShelf ? new KeyCopies() : null;
     this.columns = Stream.generate(ColumnSurvey::new).limit(columns).toArray(ColumnSurvey[]::new);
   }
 
@@ -82,7 +85,7 @@ public final class Pile {
       excerpt.add(key, row);
       return;
     }
-    sorter.add(key, row);
+    sorter.add(key, copies != null ? copies.remove(key, row) : row);
     if (sorter.bytes() >= RUN_BYTES) {
       sort();
     }
@@ -103,6 +106,7 @@ public final class Pile {
   private void sort() {
     RunWriter runs = writer != null ? writer : new RunWriter(new Packer(shelf, lasting), true);
     writer = runs;
+    runs.setPacking(shelf instanceof RunShelf ? Packing.QUICK : Packing.TIGHT);
     if (!lasting) {
       runs.setBlockBytes(Math.max(LEAST_BLOCK_BYTES, sorter.bytes() / BLOCKS_PER_MERGED_RUN));
     }

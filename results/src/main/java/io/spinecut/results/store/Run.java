@@ -20,7 +20,7 @@ public record Run(List<Block> blocks) {
     Packer packer = new Packer(shelf, true);
     for (int at = 0; at < content.length; at += RunWriter.BLOCK_BYTES) {
       int size = Math.min(content.length - at, RunWriter.BLOCK_BYTES);
-      packer.add(Block.carrying(content, at, size, 0, Block.NOTHING, Block.NOTHING));
+      packer.add(Block.carrying(content, at, size, 0, Block.NOTHING, Block.NOTHING, Packing.TIGHT));
     }
     return new Run(packer.finish(0));
   }

@@ -20,6 +20,7 @@ final class RunWriter {
   private final Rows reader = new Rows();
   private final List<Integer> runEnds = new ArrayList<>(List.of(0));
   private int blockBytes = BLOCK_BYTES;
+  private Packing packing = Packing.TIGHT;
   private int blocks;
   private int rows;
   private int lastRow;
@@ -32,6 +33,10 @@ final class RunWriter {
 
   void setBlockBytes(int bytes) {
     blockBytes = bytes;
+  }
+
+  void setPacking(Packing how) {
+    packing = how;
   }
 
   /** Adds the row that a reader stands on. */
@@ -52,7 +57,7 @@ final class RunWriter {
     if (rows > 0) {
       packer.add(
           Block.carrying(
-              block.bytes(), 0, block.size(), rows, bound(0, false), bound(lastRow, true)));
+              block.bytes(), 0, block.size(), rows, bound(0, false), bound(lastRow, true), packing));
       block.clear();
       rows = 0;
       blocks++;

@@ -27,6 +27,11 @@ public interface Shelf {
    */
   String put(byte[] content, boolean lasting);
 
+  /** Names a place that has the run's first file, if the shelf has several. */
+  default long homeOf(Run run) {
+    return 0;
+  }
+
   /** Bytes of a file, checked against their checksums. */
   byte[] read(Extent extent);
 

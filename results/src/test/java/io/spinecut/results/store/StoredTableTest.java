@@ -172,7 +172,7 @@ class StoredTableTest {
     List<Run> runs = StoredTable.of(List.of("v"), piles, new RunShelf(shelf)).runs();
     assertThat(rounds).isEmpty();
 
-    List<KeyRange> ranges = KeyRange.of(runs, 200_000, shelf::merge);
+    List<KeyRange> ranges = KeyRange.of(runs, 200_000, shelf::homeOf, shelf::merge);
     List<String> values = new ArrayList<>(List.of("none"));
     for (KeyRange range : ranges) {
       int before = values.size();
@@ -187,8 +187,8 @@ class StoredTableTest {
     assertThat(values.subList(1, values.size()).equals(sorted(rows))).isTrue();
   }
 
-  private static String valueOf(Rows row) {
-    return row.cells(new Cells()).next().text();
+  private static String valueOf(Cells row) {
+    return row.next().text();
   }
 
   @Test
