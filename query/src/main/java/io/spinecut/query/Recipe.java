@@ -1,6 +1,5 @@
 package io.spinecut.query;
 
-import io.spinecut.results.store.RunShelf;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Shortcuts;
 import io.spinecut.query.engine.WantedRows;
@@ -9,6 +8,7 @@ import io.spinecut.query.lower.DeepStack;
 import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.wire.Wire;
+import io.spinecut.results.store.RunShelf;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
@@ -101,7 +101,8 @@ record Recipe(Plan plan, Guarding guarding, byte[] shared) {
     byte[] shelf = Wire.readBytes(in);
     Arguments arguments = new Arguments(readValues(in));
     Plan plan = kept.get(ByteBuffer.wrap(shared), arguments, () -> plan(shared, arguments));
-    return plan.bind(shelf.length == 0 ? arguments : arguments.with(RunShelf.or(shelves).open(shelf)));
+    return plan.bind(
+        shelf.length == 0 ? arguments : arguments.with(RunShelf.or(shelves).open(shelf)));
   }
 
   private static Plan plan(byte[] shared, Arguments arguments) {

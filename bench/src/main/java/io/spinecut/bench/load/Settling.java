@@ -15,10 +15,10 @@ import java.util.stream.Collectors;
 /** Lets the cluster choose and build projections for a workload, and reports them. */
 final class Settling {
   /** A query whose projection fails, or lacks a column, leads to its next alternative. */
-  private static final int MOST_ROUNDS = 4;
+  private static final int MOST_ROUNDS = 10;
 
-  /** A slow scan leads to one only the second time. */
-  private static final int LEAST_ROUNDS = 2;
+  /** So many in a row must lead to none, since a slow scan does that only the second time. */
+  private static final int QUIET_ROUNDS = 2;
 
   /** Asks each form once. */
   interface Round {
@@ -54,13 +54,15 @@ final class Settling {
     }
     terminal.err().println("Settling...");
     Set<String> known = await(client, documents);
-    for (int rounds = 1; rounds <= MOST_ROUNDS; rounds++) {
+    int quiet = 0;
+    for (int rounds = 0; rounds < MOST_ROUNDS && quiet < QUIET_ROUNDS; rounds++) {
       Set<String> before = known;
       round.ask();
       known = await(client, documents);
-      if (rounds >= LEAST_ROUNDS && known.equals(before)) {
-        break;
-      }
+      quiet = known.equals(before) ? quiet + 1 : 0;
+    }
+    if (quiet < QUIET_ROUNDS) {
+      terminal.println("The cluster has not settled in " + MOST_ROUNDS + " rounds.");
     }
     report(client, documents, terminal);
   }

@@ -2,8 +2,6 @@ package io.spinecut.cluster.derive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.grpc.Channel;
@@ -45,6 +43,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A coordinator's entry point for making one document from another. Each is an upload, so its key

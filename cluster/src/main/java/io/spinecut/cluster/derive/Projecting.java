@@ -18,7 +18,6 @@ import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.results.rows.Buffer;
-import io.spinecut.results.rows.Cells;
 import io.spinecut.results.store.KeyRange;
 import io.spinecut.results.store.Run;
 import io.spinecut.tree.error.SpinecutException;
@@ -36,8 +35,11 @@ public final class Projecting implements Derivation {
   private static final int MOST_RANGE_BYTES = 64 << 20;
 
   private final Definition definition;
+  private final Runnable awaitTurn;
 
-  public Projecting(Definition definition) {
+  /** {@code awaitTurn} is called between the survey and the work that fills the cores. */
+  public Projecting(Definition definition, Runnable awaitTurn) {
+    this.awaitTurn = awaitTurn;
     this.definition = definition;
   }
 
@@ -71,6 +73,8 @@ public final class Projecting implements Derivation {
   private Outcome build(Source source, Crew crew) {
     Root root = source.isXml() ? source.root() : Root.JSON_ARRAY;
     ProjectionPlan plan = ProjectionPlan.of(definition, source.isXml(), root.rows(), source::page);
+    crew.begin("waiting");
+    awaitTurn.run();
     crew.begin("sorting");
     List<Run> runs = source.sortIntoRuns(plan.listings());
     List<KeyRange> slices =

@@ -1,13 +1,11 @@
 package io.spinecut.cluster.derive;
 
-import io.spinecut.cluster.scheduler.RightOfWay;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.ingest.IngestEndpoint;
 import io.spinecut.cluster.ingest.IngestWorker;
-import io.spinecut.cluster.ingest.proto.TokenizeRequest;
 import io.spinecut.cluster.rounds.Inlet;
 import io.spinecut.cluster.rounds.Scatter;
 import io.spinecut.cluster.rounds.SortedRows;
@@ -16,8 +14,8 @@ import io.spinecut.cluster.rounds.proto.Report;
 import io.spinecut.cluster.rounds.proto.RoundsGrpc;
 import io.spinecut.cluster.rounds.proto.Task;
 import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.formats.Passage;
-import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.results.store.KeyRange;
 import io.spinecut.results.store.Merge;
 import io.spinecut.results.store.Shelf;
@@ -94,7 +92,8 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
 
   private Report merge(Input input, int blockBytes, Shelf.Opener shelves) {
     Merge merge = SortedRows.fetchMerge(input, shelves);
-    return SortedRows.deliver(compute(() -> merge.runInMemory(blockBytes, compute::giveWay)), input, shelves);
+    return SortedRows.deliver(
+        compute(() -> merge.runInMemory(blockBytes, compute::giveWay)), input, shelves);
   }
 
   private Report project(Task task, Shelf.Opener shelves) {

@@ -18,8 +18,11 @@ final class BuildQueue {
   /** A build that has run for so long may hang, so the next no longer waits for it. */
   static final Duration OVERDUE = Duration.ofMinutes(5);
 
-  /** A build is many passes, each of which waits for its last worker. Others use that time. */
+  /** A survey is many passes, each of which waits for its last worker. Others use that time. */
   private static final int AUTOMATIC_AT_ONCE = 3;
+
+  /** A build waits no longer for one of a far larger document. */
+  static final Duration LONGEST_TURN = Duration.ofSeconds(30);
 
   private static final Duration LEAST_REST = Duration.ofSeconds(2);
   private static final int MOST_DOUBLINGS = 8;
@@ -33,7 +36,13 @@ final class BuildQueue {
     }
   }
 
-  private record Running(boolean isAutomatic, long queryNanos, long since) {}
+  private record Running(boolean isAutomatic, long queryNanos, long since) {
+    boolean precedes(Running other) {
+      return queryNanos == other.queryNanos
+          ? since - other.since < 0
+          : queryNanos > other.queryNanos;
+    }
+  }
 
   /**
    * The wait after a build.
@@ -89,6 +98,17 @@ final class BuildQueue {
     boolean isUrgent =
         isAutomatic && alike.stream().allMatch(it -> entry.getQueryNanos() > 2 * it.queryNanos);
     return alike.size() < atOnce + (anyIsOverdue || isUrgent ? 1 : 0);
+  }
+
+  /**
+   * Whether a running build should go on from its survey. The rest fills the cores, so automatic
+   * ones that shared them would all end late. They go one by one, the dearest query's first.
+   */
+  synchronized boolean isInTurn(ProjectionEntry entry, long now) {
+    return !(running.get(new Key(entry)) instanceof Running own)
+        || !own.isAutomatic
+        || now - own.since >= LONGEST_TURN.toNanos()
+        || running.values().stream().noneMatch(it -> it.isAutomatic && it.precedes(own));
   }
 
   synchronized void begin(ProjectionEntry entry, long now) {

@@ -12,6 +12,7 @@ import io.spinecut.cluster.derive.Derivations;
 import io.spinecut.cluster.derive.Projecting;
 import io.spinecut.cluster.ingest.Delivery;
 import io.spinecut.cluster.queries.QueryService;
+import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
@@ -32,6 +33,7 @@ public final class ProjectionBuilder {
 
   private static final String LEASE = "projections";
   private static final Duration LEASE_TIME = Duration.ofSeconds(10);
+  private static final Duration TURN_POLL = Duration.ofMillis(20);
   private static final int LONGEST_FAILURE = 2_000;
 
   /** A build that takes longer is stopped. */
@@ -185,7 +187,15 @@ public final class ProjectionBuilder {
     };
   }
 
+  private void awaitTurn(ProjectionEntry entry, Runnable stopCheck) {
+    while (!queue.isInTurn(entry, System.nanoTime())) {
+      stopCheck.run();
+      Concurrency.system().sleep(TURN_POLL);
+    }
+  }
+
   private Derivations.Request request(ProjectionEntry entry, ProjectionName name) {
+    Runnable stopCheck = stopCheck(name);
     return new Derivations.Request(
         QueryService.PROJECTING_USER,
         name.toString(),
@@ -195,8 +205,9 @@ public final class ProjectionBuilder {
         name.document(),
         name.version(),
         OptionalLong.empty(),
-        new Projecting(new Definition(entry.getRows(), entry.getKey())),
+        new Projecting(
+            new Definition(entry.getRows(), entry.getKey()), () -> awaitTurn(entry, stopCheck)),
         Delivery.direct(),
-        stopCheck(name));
+        stopCheck);
   }
 }

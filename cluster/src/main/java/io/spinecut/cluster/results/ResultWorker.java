@@ -1,6 +1,5 @@
 package io.spinecut.cluster.results;
 
-import io.spinecut.cluster.storage.proto.Target;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.BindableService;
 import io.grpc.ServerServiceDefinition;
@@ -19,6 +18,7 @@ import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.results.store.Merge;
 import io.spinecut.results.store.Run;

@@ -28,8 +28,10 @@ public final class SortedRows {
   /** Ranges of about so many bytes. If the runs are many, each worker first merges its own. */
   public static List<KeyRange> ranges(List<Run> runs, long bytes, Crew crew, Shelf shelf) {
     long homes = Math.max(1, runs.stream().mapToLong(shelf::homeOf).distinct().count());
-    int blockBytes = Math.clamp(bytes / BLOCKS_PER_RUN / homes, LEAST_BLOCK_BYTES, MOST_BLOCK_BYTES);
-    return KeyRange.of(runs, bytes, shelf::homeOf, merges -> merge(merges, blockBytes, crew, shelf));
+    int blockBytes =
+        Math.clamp(bytes / BLOCKS_PER_RUN / homes, LEAST_BLOCK_BYTES, MOST_BLOCK_BYTES);
+    return KeyRange.of(
+        runs, bytes, shelf::homeOf, merges -> merge(merges, blockBytes, crew, shelf));
   }
 
   private static List<Run> merge(List<Merge> merges, int blockBytes, Crew crew, Shelf shelf) {

@@ -23,6 +23,9 @@ import java.util.concurrent.locks.ReentrantLock;
  * channel starts. Both must be on threads that may block.
  */
 public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
+  /** The tasks that are charged to this user are a build's: see {@link #noteBuild}. */
+  public static final String BUILDING_USER = "(builds)";
+
   /** Longer than one of a build's tasks, or the wait for its next stage. */
   private static final long BUILD_GRACE_NANOS = 5_000_000_000L;
 

@@ -111,6 +111,9 @@ final class TaskPool implements AutoCloseable {
     @Override
     public void run() {
       for (var next = take(0); next != null; ) {
+        if (isBackground && next.entry().call.request.getUser().equals(RightOfWay.BUILDING_USER)) {
+          rightOfWay.noteBuild();
+        }
         next = take(next.entry().call.run(next, clock));
       }
     }

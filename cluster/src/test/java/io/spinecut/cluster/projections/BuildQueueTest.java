@@ -40,6 +40,18 @@ class BuildQueueTest {
   }
 
   @Test
+  void afterTheirSurveysAutomaticOnesGoOneByOneAndTheDearestFirst() {
+    ProjectionEntry asked = entry("asked", false, 1);
+    List<ProjectionEntry> all = List.of(first, second, forQueryOf(5), asked);
+    all.forEach(it -> queue.begin(it, all.indexOf(it)));
+    assertThat(all).filteredOn(it -> queue.isInTurn(it, 9)).containsExactly(forQueryOf(5), asked);
+    assertThat(queue.end(forQueryOf(5), false, false, 9)).isZero();
+    assertThat(queue.isInTurn(first, 9)).isTrue();
+    assertThat(queue.isInTurn(second, 9)).isFalse();
+    assertThat(queue.isInTurn(second, 1 + BuildQueue.LONGEST_TURN.toNanos())).isTrue();
+  }
+
+  @Test
   void oneThatAUserAsksForWaitsForNoAutomaticOne() {
     ProjectionEntry asked = entry("asked", false, 1);
     assertThat(queue.next(List.of(first, asked), 0)).contains(asked);

@@ -16,7 +16,6 @@ import io.spinecut.query.projection.Column;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection;
 import io.spinecut.reference.grammar.Grammar;
-import io.spinecut.results.rows.Cells;
 import io.spinecut.results.store.KeyRange;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.RunShelf;
@@ -230,10 +229,7 @@ class ProjectionsTest {
     List<KeyRange> ranges = KeyRange.of(runs, chunkBytes, shelf::homeOf, shelf::merge);
     for (int at = 0; at < ranges.size(); at++) {
       var writer = new ProjectionText(plan.projection(), bytes);
-      ranges
-          .get(at)
-          .fetchedFrom(shelf)
-          .forEachRow(writer::skip, writer::write);
+      ranges.get(at).fetchedFrom(shelf).forEachRow(writer::skip, writer::write);
       sizes.append(writer.finish(at == ranges.size() - 1));
     }
     Projection projection = Projection.fromBytes(plan.counted(sizes).toBytes());

@@ -46,7 +46,9 @@ public final class KeyCopies {
     return changed;
   }
 
-  /** A reader just before the row's first cell, with the copies. It is valid until the next call. */
+  /**
+   * A reader just before the row's first cell, with the copies. It is valid until the next call.
+   */
   public Cells restore(Rows row) {
     byte[] bytes = row.bytes();
     int copied = row.keyEnd();

@@ -42,7 +42,8 @@ public record Block(
   private static final int OVERHEAD_BYTES = 100;
 
   /** A block of some bytes of an array, which it packs. */
-  static Block carrying(byte[] bytes, int start, int size, int rows, byte[] low, byte[] high, Packing packing) {
+  static Block carrying(
+      byte[] bytes, int start, int size, int rows, byte[] low, byte[] high, Packing packing) {
     byte[] room = Heap.bytes((int) Zstd.compressBound(size));
     int length = packing.pack(bytes, start, size, room);
     byte[] content = Arrays.copyOf(room, length);

@@ -33,7 +33,8 @@ public final class Blocks {
   /** The run's blocks, each carrying its content. */
   public static List<Block> fetch(Run run, Shelf shelf) {
     List<Block> fetched = new ArrayList<>();
-    new Ahead<>(Extent.of(run, READ_BYTES).iterator(), READS_AT_ONCE, extent -> fetch(extent, shelf))
+    new Ahead<>(
+            Extent.of(run, READ_BYTES).iterator(), READS_AT_ONCE, extent -> fetch(extent, shelf))
         .forEachRemaining(fetched::addAll);
     return fetched;
   }

@@ -19,7 +19,8 @@ public record Extent(List<Block> blocks) {
     List<Block> blocks = run.blocks();
     List<Extent> extents = new ArrayList<>();
     for (int from = 0, to = 1; from < blocks.size(); from = to++) {
-      while (to < blocks.size() && new Extent(blocks.subList(from, to)).takes(blocks.get(to), enoughBytes)) {
+      while (to < blocks.size()
+          && new Extent(blocks.subList(from, to)).takes(blocks.get(to), enoughBytes)) {
         to++;
       }
       extents.add(new Extent(blocks.subList(from, to)));

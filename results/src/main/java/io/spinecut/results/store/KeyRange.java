@@ -1,15 +1,14 @@
 package io.spinecut.results.store;
 
-import io.spinecut.results.rows.KeyCopies;
 import io.spinecut.results.rows.Cells;
-import java.util.function.ToLongFunction;
-import io.spinecut.results.rows.Rows;
+import io.spinecut.results.rows.KeyCopies;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * The rows that some sorted runs have in a range of keys. There is at least one.
@@ -27,7 +26,10 @@ public record KeyRange(Merge merge, byte[] start) {
    *     the rows of others. If it can, it is given merges whose runs have one home
    */
   public static List<KeyRange> of(
-      List<Run> runs, long bytes, ToLongFunction<Run> home, Function<List<Merge>, List<Run>> merger) {
+      List<Run> runs,
+      long bytes,
+      ToLongFunction<Run> home,
+      Function<List<Merge>, List<Run>> merger) {
     return new MergePlan(merger).keyRanges(runs, bytes, home);
   }
 
@@ -44,7 +46,8 @@ public record KeyRange(Merge merge, byte[] start) {
   public void forEachRow(Consumer<Cells> earlier, Consumer<Cells> reader) {
     var copies = new KeyCopies();
     merge.forEachRow(
-        NoShelf.INSTANCE, row -> (row.compareKeyTo(start) < 0 ? earlier : reader).accept(copies.restore(row)));
+        NoShelf.INSTANCE,
+        row -> (row.compareKeyTo(start) < 0 ? earlier : reader).accept(copies.restore(row)));
   }
 
   public void write(DataOutput out) throws IOException {

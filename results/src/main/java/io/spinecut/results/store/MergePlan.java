@@ -2,15 +2,16 @@ package io.spinecut.results.store;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
-import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * Makes one run of many, from the bounds of their blocks alone. Runs that overlap are cut into

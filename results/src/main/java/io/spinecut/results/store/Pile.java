@@ -1,9 +1,9 @@
 package io.spinecut.results.store;
 
-import io.spinecut.results.rows.KeyCopies;
 import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.Cells;
 import io.spinecut.results.rows.ColumnSurvey;
+import io.spinecut.results.rows.KeyCopies;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
 import java.io.DataOutput;

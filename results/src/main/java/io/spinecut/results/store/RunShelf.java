@@ -1,8 +1,8 @@
 package io.spinecut.results.store;
 
 import io.spinecut.results.rows.KeyCopies;
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /**

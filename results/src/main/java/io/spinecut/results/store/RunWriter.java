@@ -57,7 +57,13 @@ final class RunWriter {
     if (rows > 0) {
       packer.add(
           Block.carrying(
-              block.bytes(), 0, block.size(), rows, bound(0, false), bound(lastRow, true), packing));
+              block.bytes(),
+              0,
+              block.size(),
+              rows,
+              bound(0, false),
+              bound(lastRow, true),
+              packing));
       block.clear();
       rows = 0;
       blocks++;

@@ -19,9 +19,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,7 +95,7 @@ class StoredTableTest {
   private static List<String> values(Batch batch) {
     List<String> values = new ArrayList<>();
     for (Rows rows = batch.rows(); rows.hasNext(); ) {
-      values.add(valueOf(rows.next()));
+      values.add(valueOf(rows.next().cells(new Cells())));
     }
     return values;
   }
@@ -185,6 +188,25 @@ class StoredTableTest {
     }
     assertThat(ranges.size()).isGreaterThanOrEqualTo(leastRanges);
     assertThat(values.subList(1, values.size()).equals(sorted(rows))).isTrue();
+  }
+
+  @Test
+  void manyRunsAreFirstMergedWhereTheyLie() throws IOException {
+    List<Row> rows = rows(100_000, 1_000_000, 0);
+    var piles = List.of(List.of(pile(rows, 20, false)));
+    List<Run> runs = StoredTable.of(List.of("v"), piles, new RunShelf(shelf)).runs();
+    Map<Block, Long> homes = new IdentityHashMap<>();
+    runs.forEach(run -> run.blocks().forEach(it -> homes.put(it, runs.indexOf(run) % 3L)));
+    ToLongFunction<Run> home = run -> homes.getOrDefault(run.blocks().getFirst(), -1L);
+
+    List<String> values = new ArrayList<>();
+    for (KeyRange range : KeyRange.of(runs, 200_000, home, shelf::merge)) {
+      range.fetchedFrom(shelf).forEachRow(_ -> {}, row -> values.add(valueOf(row)));
+    }
+    assertThat(values.equals(sorted(rows))).isTrue();
+    assertThat(rounds.getFirst())
+        .hasSize(3)
+        .allSatisfy(it -> assertThat(it.runs().stream().mapToLong(home).distinct()).hasSize(1));
   }
 
   private static String valueOf(Cells row) {
