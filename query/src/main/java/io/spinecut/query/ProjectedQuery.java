@@ -1,9 +1,13 @@
 package io.spinecut.query;
 
+import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.SuperstepExecutor;
+import io.spinecut.results.rows.Column;
 import io.spinecut.results.rows.ColumnSurvey;
+import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.Layout;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -22,6 +26,9 @@ public final class ProjectedQuery {
   /** No error of this is for a user. Only a run on the version itself can name the right node. */
   public Query.Result run(Layout projection, Page page, SuperstepExecutor executor) {
     Query.Result result = rewritten.run(projection, page, executor, columnTypes);
+    if (showsNodes(result)) {
+      throw SpinecutException.invalid("BAD_PROJECTION", "only the source can show its nodes");
+    }
     return new Query.Result(
         result.answer(),
         result.supersteps(),
@@ -33,6 +40,13 @@ public final class ProjectedQuery {
 
   public String outline(Layout projection) {
     return rewritten.outline(projection);
+  }
+
+  private static boolean showsNodes(Query.Result result) {
+    return (result.table() instanceof StoredTable all
+            && all.columns().stream().anyMatch(Column::hasNodes))
+        || (result.answer() instanceof Answer.Table page
+            && page.rows().stream().flatMap(List::stream).anyMatch(Answer.Node.class::isInstance));
   }
 
   public String explain(Layout projection) {

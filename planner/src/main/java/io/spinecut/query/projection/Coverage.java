@@ -144,8 +144,15 @@ final class Coverage {
   /** The variables that may have one of the {@link #TIMES}. */
   private final Set<String> times = new HashSet<>();
 
+  private final Set<Shape> withMembers = Collections.newSetFromMap(new IdentityHashMap<>());
+
   Coverage(Reader reader) {
     this.reader = reader;
+  }
+
+  /** Notes that some rows have a key, and so are no scalars. */
+  void noteKeyed(Shape rows) {
+    withMembers.add(rows);
   }
 
   private static Set<String> words(String text) {
@@ -186,6 +193,12 @@ final class Coverage {
     return shape;
   }
 
+  /** A row's member shows its value. One that shows as a node makes the query fail afterwards. */
+  private void cell(Expr expr, Scope scope) {
+    Shape shape = whole(of(expr, scope));
+    require(!shape.ofSeveralRows && shape.part == null);
+  }
+
   /** One whose items' values are taken. */
   Shape values(Expr expr, Scope scope) {
     return Shape.VALUES.from(whole(of(expr, scope)));
@@ -202,7 +215,9 @@ final class Coverage {
   /** A row may be a scalar, which its copy is not. */
   void condition(Expr expr, Scope scope) {
     Shape shape = of(expr, scope);
-    require(shape.items != Items.ROWS && shape.items != Items.DOCUMENT);
+    require(
+        (shape.items != Items.ROWS || withMembers.contains(shape))
+            && shape.items != Items.DOCUMENT);
   }
 
   Shape of(Expr expr, Scope scope) {
@@ -231,7 +246,11 @@ final class Coverage {
         Exprs.operands(expr).forEach(it -> condition(it, scope));
         yield Shape.VALUES;
       }
-      case Expr.Sequence _, Expr.ArrayConstructor _ -> {
+      case Expr.ArrayConstructor row -> {
+        row.members().forEach(it -> cell(it, scope));
+        yield Shape.VALUES;
+      }
+      case Expr.Sequence _ -> {
         Exprs.operands(expr).forEach(it -> shown(it, scope));
         yield Shape.VALUES;
       }
@@ -320,7 +339,8 @@ final class Coverage {
       }
     }
     Shape items = of(result, scope);
-    return loopsOverRows ? items.several() : items;
+    // A new shape, since what is known of one by its identity holds only inside the clauses.
+    return loopsOverRows || items.ofSeveralRows ? items.several() : items.one();
   }
 
   /** The loop's nodes become those of several rows, and so do the values of a loop over rows. */

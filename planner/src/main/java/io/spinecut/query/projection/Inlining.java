@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Puts declared functions, and the paths from the root that a {@code let} names, where they are
- * used. What it can't move safely stays.
+ * Puts declared functions, and the literals and paths from the root that a {@code let} names, where
+ * they are used. What it can't move safely stays.
  */
 final class Inlining {
   /** It ends recursion, and keeps calls inside calls from multiplying. */
@@ -93,8 +93,8 @@ final class Inlining {
 
   private static Expr withoutLeadingPaths(Expr.Flwor flwor) {
     if (!(flwor.clauses().getFirst() instanceof Clause.Let(_, String name, Expr path))
-        || !Relations.startsAtRoot(path)
-        || !Exprs.variables(path).isEmpty()) {
+        || !(isLiteral(path) || Relations.startsAtRoot(JoinLoops.asSet(path)))
+        || !Exprs.variables(JoinLoops.asSet(path)).isEmpty()) {
       return flwor;
     }
     List<Clause> clauses = flwor.clauses().subList(1, flwor.clauses().size());
@@ -107,28 +107,44 @@ final class Inlining {
         || uses > MOST_CALLS
         || count(path, _ -> true) > MOST_NODES_IN_PATH
         || boundIn(rest).contains(name)
-        || !survivesGrouping(name, uses, clauses)) {
+        || !survivesGrouping(name, path, uses, clauses)) {
       return flwor;
     }
     Expr inlined = substituted(rest, Map.of(name, path));
     return inlined instanceof Expr.Flwor next ? withoutLeadingPaths(next) : inlined;
   }
 
+  private static boolean isLiteral(Expr expr) {
+    return expr instanceof Expr.NumberLiteral || expr instanceof Expr.StringLiteral;
+  }
+
   /**
    * A {@code group by} repeats a variable for each member, and evaluates it whether it is needed or
-   * not. So does a semi-join on a projection.
+   * not. So do a semi-join on a projection, and the first loop.
    */
-  private static boolean survivesGrouping(String name, int uses, List<Clause> clauses) {
+  private static boolean survivesGrouping(String name, Expr value, int uses, List<Clause> clauses) {
     List<Clause> before =
         clauses.stream().takeWhile(it -> !(it instanceof Clause.GroupBy)).toList();
     Expr ungrouped = new Expr.Flwor(0, before, new Expr.Sequence(0, List.of()));
-    return before.size() == clauses.size()
-        || uses
-            == count(
+    if (before.size() == clauses.size()) {
+      return true;
+    }
+    boolean isEvaluated =
+        isLiteral(value)
+            || (clauses.getFirst() instanceof Clause.For first && startsAt(first.source(), name))
+            || (Relations.scan(value) instanceof Relation.Scan scan && scan.filters().isEmpty())
+            || Exprs.contains(
                 ungrouped,
                 it ->
                     Relations.equated(it).stream()
                         .anyMatch(two -> isVariable(two.getFirst(), name)));
+    return isEvaluated && uses == count(ungrouped, it -> isVariable(it, name));
+  }
+
+  private static boolean startsAt(Expr expr, String name) {
+    return expr instanceof Expr.Filter filter
+        ? startsAt(filter.base(), name)
+        : isVariable(expr, name);
   }
 
   private static boolean isVariable(Expr expr, String name) {

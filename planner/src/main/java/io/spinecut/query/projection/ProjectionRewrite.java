@@ -1,7 +1,5 @@
 package io.spinecut.query.projection;
 
-import static java.util.Objects.requireNonNull;
-
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
@@ -12,10 +10,7 @@ import io.spinecut.query.projection.Coverage.Scope;
 import io.spinecut.query.projection.Coverage.Shape;
 import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.query.projection.Relation.Aggregate;
-import io.spinecut.query.projection.Relation.Join;
 import io.spinecut.query.projection.Relation.Keys;
-import io.spinecut.query.projection.Relation.Lookup;
-import io.spinecut.query.projection.Relation.Loop;
 import io.spinecut.query.projection.Relation.Scan;
 import io.spinecut.tree.VersionNames;
 import java.math.BigDecimal;
@@ -28,7 +23,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,12 +62,18 @@ public final class ProjectionRewrite {
   /** Counts of the projection's own keys, which read no row's copy of them. */
   private final Set<Expr> keyCounts = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private final Joins joins;
+
+  /** What the query shows the items of. */
+  private final Set<Expr> listed = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private boolean usesKey;
 
   private ProjectionRewrite(Projection projection, List<Part> parts, int at) {
     this.projection = projection;
     this.parts = parts;
     routes = new Routes(projection, at);
+    joins = new Joins(this, coverage, routes);
   }
 
   /** Empty unless the query uses the key, and the projection has all that it reads. */
@@ -85,7 +85,7 @@ public final class ProjectionRewrite {
   record Rewritten(Program query, List<Side> narrowed) {}
 
   static Optional<Rewritten> of(Program query, Projection projection) {
-    Expr body = Inlining.bodyOf(query);
+    Expr body = JoinLoops.asLookups(Inlining.bodyOf(query));
     if (Ancestry.isRead(body) || hasUnseenSort(body)) {
       return Optional.empty();
     }
@@ -114,6 +114,7 @@ public final class ProjectionRewrite {
 
   private static Optional<Rewritten> attempt(Expr body, Projection projection, List<Part> parts) {
     var rewrite = new ProjectionRewrite(projection, parts, body.position());
+    rewrite.listed.add(RowOrder.listedBy(body));
     try {
       var _ = rewrite.coverage.shown(body, new Scope(Shape.DOCUMENT, Map.of()));
     } catch (Coverage.NotCovered _) {
@@ -133,8 +134,22 @@ public final class ProjectionRewrite {
     return uses.computeIfAbsent(part.side(), _ -> new ColumnUses());
   }
 
-  private Shape rowsOf(Part part) {
+  Shape rowsOf(Part part) {
     return Shape.rowsOf(part, part.rowColumns(), usesOf(part));
+  }
+
+  /** The other is made last, and has its own parts replaced in turn. */
+  void replace(Expr expr, Supplier<Expr> other) {
+    replacements.put(expr, other);
+  }
+
+  /** Notes that the query steps from rows to those of a side, whose filters all its rows meet. */
+  void joinTo(Part part, List<Expr> filters) {
+    usesKey = true;
+    if (!filters.isEmpty()) {
+      guards.add(
+          evaluating(Paths.joined(Paths.both(routes.toPart(part), routes.toRows(part, filters)))));
+    }
   }
 
   private Expr replaced(Expr expr) {
@@ -150,28 +165,26 @@ public final class ProjectionRewrite {
     if (Total.usedBy(expr) instanceof Total.Use use && isStored(expr, use, scope)) {
       return Shape.VALUES;
     }
-    if (expr instanceof Expr.Comparison test) {
-      return semiJoin(test, scope);
+    if (joins.read(expr, scope) instanceof Shape joined) {
+      return joined;
     }
     Scan scan = Relations.scan(expr);
-    if (scan != null
-        && Relations.lookup(scan) instanceof Lookup lookup
-        && matches(expr, lookup, scope) instanceof Shape matches) {
-      return matches;
-    }
     if (!scope.isOutermost()) {
       return null;
     }
     if (expr instanceof Expr.Flwor flwor) {
+      if (listed.contains(flwor) && joins.listing(flwor, scope) instanceof Shape rows) {
+        return rows;
+      }
       if (!(Relations.aggregate(flwor) instanceof Aggregate aggregate)) {
-        return pairs(flwor, null, scope);
+        return joins.pairs(flwor, null, scope);
       }
       return partOf(aggregate.keys()) instanceof Part part
           ? groups(flwor, aggregate, part, scope)
           : keysByGroup(flwor, aggregate, scope);
     }
     if (Relations.onlyArgument(expr, "count") instanceof Expr.Flwor counted) {
-      return pairs(counted, expr, scope);
+      return joins.pairs(counted, expr, scope);
     }
     if (Relations.distinctlyCounted(expr) instanceof Expr values) {
       return countOfKeys(expr, values, scope);
@@ -205,14 +218,14 @@ public final class ProjectionRewrite {
     return true;
   }
 
-  private @Nullable Part partOf(Keys keys) {
+  @Nullable Part partOf(Keys keys) {
     return parts.stream()
         .filter(it -> it.side().hasRows(keys.scan().rows()) && it.side().hasKey(keys.key()))
         .findFirst()
         .orElse(null);
   }
 
-  private void check(List<Expr> filters, Part part, Scope scope) {
+  void check(List<Expr> filters, Part part, Scope scope) {
     Shape stored = new Shape(Coverage.Items.ROWS, part.columns(), null);
     filters.forEach(
         it -> coverage.condition(it, scope.at(Ancestry.isRead(it) ? stored : rowsOf(part))));
@@ -223,7 +236,7 @@ public final class ProjectionRewrite {
     return Paths.both(Paths.steps(routes.groups(guards)), routes.toPart(part));
   }
 
-  private Shape rows(Expr expr, Scan scan, Part part, Scope scope) {
+  Shape rows(Expr expr, Scan scan, Part part, Scope scope) {
     check(scan.filters(), part, scope);
     replacements.put(
         expr, () -> Paths.joined(Paths.both(toParts(part), routes.toRows(part, scan.filters()))));
@@ -246,7 +259,8 @@ public final class ProjectionRewrite {
     }
     check(aggregate.keys().scan().filters(), part, outer);
     Shape rows = rowsOf(part);
-    Scope scope = outer.with(aggregate.variable(), Shape.VALUES).inLoop();
+    Shape key = joins.keyOf(part, new Expr.Variable(flwor.position(), GROUP));
+    Scope scope = outer.with(aggregate.variable(), key).inLoop();
     for (Map.Entry<String, Expr> it : aggregate.values().entrySet()) {
       Shape value = coverage.bound(it.getKey(), it.getValue(), outer.at(rows));
       scope = scope.with(it.getKey(), value.from(rows));
@@ -414,130 +428,9 @@ public final class ProjectionRewrite {
   }
 
   /**
-   * It loops over one side, and looks each row's matches up in the other.
-   *
-   * @param count the call that counts the pairs, if that is what is read
-   */
-  private @Nullable Shape pairs(Expr.Flwor flwor, @Nullable Expr count, Scope scope) {
-    if (!(Relations.join(flwor) instanceof Join join
-        && partOf(join.left().keys()) instanceof Part left
-        && partOf(join.right().keys()) instanceof Part right)) {
-      return null;
-    }
-    int at = flwor.position();
-    if (left.isUnique() || right.isUnique()) {
-      var rest = new Expr.Flwor(at, join.rest(), flwor.result());
-      return count == null
-          ? looped(flwor, right.isUnique() ? join : join.turned(), rest, it -> it, scope)
-          : null;
-    }
-    for (Join way : List.of(join, join.turned())) {
-      var pairs = new CountedPairs(way.left().variable(), way.right().variable());
-      if (count == null && pairs.grouped(join.rest(), flwor.result()) instanceof Expr.Flwor rest) {
-        return looped(flwor, way, rest, it -> it, scope);
-      }
-      if (count != null && pairs.countOfRow(join.rest(), flwor.result()) instanceof Expr each) {
-        var rest = new Expr.Flwor(at, join.rest(), each);
-        var _ = looped(count, way, rest, it -> Paths.call("sum", it), scope);
-        return Shape.VALUES;
-      }
-    }
-    return null;
-  }
-
-  /**
-   * Replaces an expression by a loop over a join's left side.
-   *
-   * @param rest what follows once the right side's variable has a row's matches
-   */
-  private Shape looped(
-      Expr replaced, Join join, Expr.Flwor rest, UnaryOperator<Expr> around, Scope scope) {
-    int at = rest.position();
-    Loop many = join.left();
-    Loop one = join.right();
-    Expr key = Paths.from(new Expr.Variable(at, many.variable()), Paths.steps(many.keys().key()));
-    Expr rows = new Expr.Variable(at, ROWS);
-    Shape row = rows(rows, many.keys().scan(), requireNonNull(partOf(many.keys())), scope).one();
-    Scope inner = scope.with(many.variable(), row).inLoop();
-    Expr match = new Expr.Variable(at, GROUP);
-    if (!(matches(match, new Lookup(one.keys(), key, List.of()), inner) instanceof Shape matched)) {
-      throw new Coverage.NotCovered();
-    }
-    List<Clause> clauses =
-        Paths.both(
-            List.of(
-                new Clause.For(at, many.variable(), null, rows),
-                new Clause.Let(at, one.variable(), match),
-                new Clause.Where(at, Paths.call("exists", new Expr.Variable(at, one.variable())))),
-            rest.clauses());
-    Expr nested = around.apply(new Expr.Flwor(at, clauses, rest.result()));
-    replacements.put(replaced, () -> nested);
-    return coverage.flwor(rest.clauses(), rest.result(), inner.with(one.variable(), matched), true);
-  }
-
-  private @Nullable Shape matches(Expr expr, Lookup lookup, Scope scope) {
-    if (!(partOf(lookup.keys()) instanceof Part part
-        && toMatches(lookup, part, scope) instanceof Expr path)) {
-      return null;
-    }
-    replacements.put(expr, () -> path);
-    return part.isUnique() ? rowsOf(part).one() : rowsOf(part);
-  }
-
-  /** Any other equality with a path from the root would need an exchange on the projection too. */
-  private @Nullable Shape semiJoin(Expr.Comparison test, Scope scope) {
-    for (List<Expr> sides : Relations.equated(test)) {
-      if (Relations.startsAtRoot(sides.getLast())) {
-        for (Keys keys : Relations.keys(sides.getLast())) {
-          if (test.general()
-              && partOf(keys) instanceof Part part
-              && toMatches(new Lookup(keys, sides.getFirst(), List.of()), part, scope)
-                  instanceof Expr path) {
-            replacements.put(test, () -> Paths.call("exists", path));
-            return Shape.VALUES;
-          }
-        }
-        throw new Coverage.NotCovered();
-      }
-    }
-    return null;
-  }
-
-  /** Null unless the value that is looked up is the key of one row. */
-  private @Nullable Expr toMatches(Lookup lookup, Part part, Scope scope) {
-    Expr value = lookup.value();
-    List<String> variables = Exprs.variables(value);
-    List<Expr> filters = lookup.keys().scan().filters();
-    Shape row = variables.isEmpty() ? scope.item() : scope.variables().get(variables.getFirst());
-    Expr key = variables.isEmpty() ? value : Paths.ofOnly(variables.getFirst(), value);
-    if (!projection.isJoinable()
-        || row == null
-        || row.ofSeveralRows()
-        || !(row.part() instanceof Part own)
-        || key == null
-        || !own.side().hasKey(key)
-        || filters.stream().anyMatch(it -> !Exprs.variables(it).isEmpty())) {
-      return null;
-    }
-    List<Expr> all = Paths.both(filters, lookup.after());
-    check(all, part, scope);
-    if (!filters.isEmpty()) {
-      guards.add(
-          evaluating(Paths.joined(Paths.both(routes.toPart(part), routes.toRows(part, filters)))));
-    }
-    usesKey = true;
-    int at = value.position();
-    return Paths.from(
-        variables.isEmpty()
-            ? new Expr.ContextItem(at)
-            : new Expr.Variable(at, variables.getFirst()),
-        routes.toMatches(own, part, all));
-  }
-
-  /**
    * A condition that always holds, but that the planner doesn't see through: no count is a half.
    */
-  private static Expr evaluating(Expr items) {
+  static Expr evaluating(Expr items) {
     int at = items.position();
     Expr count = Paths.call("count", items);
     Expr half = number(at, "0.5");

@@ -106,7 +106,9 @@ final class Relations {
     int at = (int) filters.stream().takeWhile(it -> Exprs.variables(it).isEmpty()).count();
     for (List<Expr> sides :
         at < filters.size() ? equated(filters.get(at)) : List.<List<Expr>>of()) {
-      if (Exprs.variables(sides.getFirst()).isEmpty() && !Exprs.usesContextItem(sides.getLast())) {
+      if (Exprs.variables(sides.getFirst()).isEmpty()
+          && !Exprs.usesContextItem(sides.getLast())
+          && !Ancestry.isRead(sides.getFirst())) {
         return new Lookup(
             new Keys(
                 new Scan(scan.rows(), filters.subList(0, at)), Paths.normalized(sides.getFirst())),
@@ -147,14 +149,14 @@ final class Relations {
     List<Clause> rest = clauses.subList(at + 1, clauses.size());
     return lookup(inner) instanceof Lookup lookup
         ? joinByPredicate(a, outer, second, lookup, rest)
-        : joinByWhere(a, outer, second.variable(), inner, rest);
+        : null;
   }
 
   private static @Nullable Scan loop(Clause.For loop) {
     return loop.counter() == null ? scan(loop.source()) : null;
   }
 
-  private static List<Clause> withOneConditionEach(List<Clause> clauses) {
+  static List<Clause> withOneConditionEach(List<Clause> clauses) {
     List<Clause> split = new ArrayList<>();
     for (Clause clause : clauses) {
       if (clause instanceof Clause.Where(int at, Expr test)) {
@@ -181,30 +183,6 @@ final class Relations {
         new Loop(a, new Keys(outer, key)),
         new Loop(second.variable(), lookup.keys()),
         Paths.both(after, rest));
-  }
-
-  private static @Nullable Join joinByWhere(
-      String a, Scan outer, String b, Scan inner, List<Clause> clauses) {
-    if (clauses.isEmpty()
-        || !(clauses.getFirst() instanceof Clause.Where(_, Expr test))
-        || mentions(inner.filters(), a)) {
-      return null;
-    }
-    List<Clause> rest = clauses.subList(1, clauses.size());
-    if (Paths.ofOnly(a, test) instanceof Expr filter) {
-      return joinByWhere(a, outer.filtered(List.of(filter)), b, inner, rest);
-    }
-    if (Paths.ofOnly(b, test) instanceof Expr filter) {
-      return joinByWhere(a, outer, b, inner.filtered(List.of(filter)), rest);
-    }
-    for (List<Expr> sides : equated(test)) {
-      if (Paths.ofOnly(a, sides.getFirst()) instanceof Expr left
-          && Paths.ofOnly(b, sides.getLast()) instanceof Expr right) {
-        return new Join(
-            new Loop(a, new Keys(outer, left)), new Loop(b, new Keys(inner, right)), rest);
-      }
-    }
-    return null;
   }
 
   static @Nullable Aggregate aggregate(Expr.Flwor flwor) {

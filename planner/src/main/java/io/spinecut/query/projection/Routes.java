@@ -63,6 +63,15 @@ record Routes(Projection projection, int at) {
         Paths.filtered(steps, List.of(Paths.call("exists", key(to)))), toRows(to, predicates));
   }
 
+  /** The same from what a group has of one side. */
+  List<Expr> fromPart(Part from, Part to, List<Expr> predicates) {
+    int below = toRows(from, List.of()).size();
+    List<Expr> steps = toMatches(from, to, predicates);
+    var reached = (Expr.Step) steps.get(below - 1);
+    Expr self = new Expr.Step(at, Axis.SELF, reached.test(), reached.predicates());
+    return Paths.both(List.of(self), steps.subList(below, steps.size()));
+  }
+
   private List<Expr> toOwnValue(Part part) {
     return part.side().isScalar() ? List.of(part.side().ownColumn().step(at)) : List.of();
   }

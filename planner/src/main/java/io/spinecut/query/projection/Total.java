@@ -9,16 +9,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A count or a sum over a row's descendants or ancestors, such as {@code count(.//reply)}, which a
- * projection stores as a column. A build computes it for every row, so no query meets an error
- * there that the build hasn't.
+ * A count or a sum over a row's descendants, ancestors or predecessors, such as {@code
+ * count(.//reply)}, which a projection stores as a column. A build computes it for every row, so no
+ * query meets an error there that the build hasn't.
  *
  * @param path from a row
  */
 public record Total(String function, String path) {
   private static final Set<Axis> NEAR = Set.of(Axis.CHILD, Axis.ATTRIBUTE);
   private static final Set<Axis> FAR =
-      Set.of(Axis.DESCENDANT, Axis.DESCENDANT_OR_SELF, Axis.ANCESTOR, Axis.ANCESTOR_OR_SELF);
+      Set.of(
+          Axis.DESCENDANT,
+          Axis.DESCENDANT_OR_SELF,
+          Axis.ANCESTOR,
+          Axis.ANCESTOR_OR_SELF,
+          Axis.PRECEDING);
 
   /**
    * A query's call.

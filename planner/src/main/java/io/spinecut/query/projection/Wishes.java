@@ -40,7 +40,7 @@ public final class Wishes {
    */
   public static List<Definition> of(Program query, Predicate<Program> isPlannable) {
     var wishes = new Wishes();
-    wishes.collect(Inlining.bodyOf(query));
+    wishes.collect(JoinLoops.asLookups(Inlining.bodyOf(query)));
     List<Side> sides = wishes.sides.values().stream().limit(MOST_SIDES).toList();
     Stream<List<Side>> pairs =
         IntStream.range(0, sides.size())
@@ -74,7 +74,9 @@ public final class Wishes {
     List<Column> columns =
         Paths.both(
             Column.forNamesIn(query),
-            Total.allIn(Inlining.bodyOf(query)).map(it -> it.column(true)).toList());
+            Stream.concat(Total.allIn(Inlining.bodyOf(query)), RowOrder.totals())
+                .map(it -> it.column(true))
+                .toList());
     try {
       Definition definition = Definition.of(sides);
       List<Part> parts =

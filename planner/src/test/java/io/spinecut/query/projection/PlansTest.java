@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.PlanWriter;
 import io.spinecut.query.logical.Program;
+import io.spinecut.query.lower.value.LocalJoin;
 import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.query.syntax.Parser;
 import java.util.List;
@@ -119,7 +121,8 @@ class PlansTest {
     assertOnePlan(
         "count(for $a in //p[n > 1], $b in //q where $a/ref = $b/@id return $a)",
         "count(for $a in //p, $b in //q where $a/n > 1 and $b/@id eq $a/ref return $a)",
-        "count(for $a in //p where $a/n > 1 for $b in //q[@id = $a/ref] return $a)");
+        "count(for $a in //p where $a/n > 1 for $b in //q[@id = $a/ref] return $a)",
+        "let $all := //p return count(for $a in $all[n > 1], $b in //q where $a/ref = $b/@id return $a)");
   }
 
   @Test
@@ -146,16 +149,19 @@ class PlansTest {
       delimiter = '~',
       textBlock =
           """
-          count(%s return $a)                                     ~ true
-          %s group by $k := $b/c return [$k, count($b), sum($a/n)] ~ true
-          count(%s and $a/n < $b/n return $a)                     ~ false
-          %s group by $k := $b/c return sum($b/number(n))         ~ false
-          %s let $n := $b/n group by $k := $b/c return sum($n)    ~ false
+          count(%s return $a)                                     ~ false
+          %s group by $k := $b/c return [$k, count($b), sum($a/n)] ~ false
+          count(%s and $a/n < $b/n return $a)                     ~ true
+          %s group by $k := $b/c return sum($b/number(n))         ~ true
+          %s let $n := $b/n group by $k := $b/c return sum($n)    ~ true
           """)
-  void whereBothSidesKeysRepeatPairsAreOnlyCounted(String form, boolean isServed) {
+  void whereBothSidesKeysRepeatPairsAreListedUnlessTheyAreOnlyCounted(
+      String form, boolean areListed) {
     String query = form.formatted("for $a in //p, $b in //q where $a/ref = $b/@id");
     Projection unique = imagined(wanted(query).getFirst(), query);
-    assertThat(plan(query, repeating(unique, 2)).isPresent()).isEqualTo(isServed);
+    Expr plan = plan(query, repeating(unique, 2)).orElseThrow();
+    assertThat(Exprs.contains(plan, it -> Relations.onlyArgument(it, LocalJoin.FUNCTION) != null))
+        .isEqualTo(areListed);
   }
 
   @Test

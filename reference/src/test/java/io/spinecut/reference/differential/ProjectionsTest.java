@@ -87,7 +87,7 @@ class ProjectionsTest {
 
   private static Grammar grammar(KeyedRecords records, boolean isXml, List<String> key) {
     return new Grammar(
-        List.of("keyed.grammar", "keyed-joins.grammar"),
+        List.of("keyed.grammar", "keyed-joins.grammar", "keyed-pairs.grammar"),
         Map.of(),
         Map.of(
             "rows",
@@ -113,6 +113,10 @@ class ProjectionsTest {
       strings = {
         "join",
         "many-to-many",
+        "correlated",
+        "listed-pairs",
+        "join-rows",
+        "join-spellings",
         "semi-join",
         "lookup",
         "scalars",

@@ -11,6 +11,7 @@ import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Comparisons;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.ItemTypes;
+import io.spinecut.query.lower.value.LocalJoin;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
@@ -91,6 +92,8 @@ public final class Library {
         AnalyzedStrings.FUNCTION, 3, 4, (context, all) -> Regexes.captures(context, all, false));
     library.add(
         AnalyzedStrings.OUTERMOST, 3, 4, (context, all) -> Regexes.captures(context, all, true));
+    library.add(LocalJoin.FUNCTION, LocalJoin::of);
+    library.add(LocalJoin.TO_ONE, LocalJoin::toOne);
     XmlContent.register(library);
     Statistics.register(library);
     NumberFunctions.register(library);

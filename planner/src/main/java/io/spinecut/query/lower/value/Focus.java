@@ -73,7 +73,9 @@ public final class Focus {
   private Rows targets(Route route) {
     for (int at = route.links().size() - 1; at >= 0; at--) {
       if (route.links().get(at) instanceof Link.Joined(Crossing join)) {
-        return join.targets().focus().targets(route.from(at + 1));
+        Focus ends = join.targets().focus();
+        Route rest = route.from(at + 1);
+        return rest.moves().isEmpty() ? ends.several() : ends.targets(rest);
       }
     }
     boolean apart =

@@ -96,9 +96,14 @@ public final class PairedNodes {
       return null;
     }
     Equijoin.requireOne(context, nodes);
+    return asOne(nodes);
+  }
+
+  /** The same nodes, given that each step to children has one at most. */
+  static Value.Nodes asOne(Value.Nodes nodes) {
     return nodes.along(
         new Route(
-            route.links().stream()
+            nodes.route().links().stream()
                 .map(link -> link.is(Reach.CHILD) ? new Link.Move(Reach.CHILD, true) : link)
                 .toList()));
   }
@@ -278,7 +283,10 @@ public final class PairedNodes {
     }
     List<Atom> both = new ArrayList<>(keys);
     both.add(SortKey.DOCUMENT_ORDER.value().via(route));
-    Amounts own = rows.focus().pairs() instanceof PairRows pairs ? pairs.numbers() : Amounts.RANK;
+    Amounts own =
+        rows.focus().pairs() instanceof PairRows pairs
+            ? pairs.numbers()
+            : rows.focus().parts() instanceof PartRows parts ? parts.numbers() : Amounts.RANK;
     Groups sharing = new Groups(rows.where(alone.not().and(route.exists())), both);
     return alone.or(sharing.onMembers(NumberCombiner.MIN, own).equalTo(own));
   }

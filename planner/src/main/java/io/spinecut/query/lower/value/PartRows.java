@@ -15,10 +15,12 @@ import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.scan.AsBytes;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.scan.PartColumns;
+import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
 import io.spinecut.tree.Slice;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Function;
 
@@ -96,6 +98,13 @@ public record PartRows(Parts<Datum> parts, Mask owners) implements Carrier {
 
   Amounts sumOfOthers(Amounts amounts, boolean after) {
     return Amounts.everywhere(PartColumns.sumOfOthers(parts, amounts.operator(), after));
+  }
+
+  /** A number that no other part has. */
+  Amounts numbers() {
+    Amounts owner = Numeric.of(Amounts.RANK).via(toOwner()).amounts();
+    Amounts room = Amounts.of(Constant.of(BigDecimal.valueOf(Integer.MAX_VALUE)));
+    return owner.times(room).plus(sumOfOthers(Amounts.ONE, false));
   }
 
   /** The order of one owner's parts. */

@@ -1,0 +1,158 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Carried;
+import io.spinecut.query.lower.path.Carrier;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Matching;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.scan.ByPosition;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.scan.LocalPairs;
+import io.spinecut.query.operator.scan.PartColumns;
+import io.spinecut.query.physical.Constant;
+import io.spinecut.query.physical.Operator;
+import java.math.BigDecimal;
+
+/**
+ * A join of each row in hand with the nodes that a path leads to, such as its siblings. Their
+ * values travel along that path, and the pairs are {@linkplain PartRows parts} of the row, so
+ * nothing is exchanged. It is quadratic in a family's size, and only projections ask for it.
+ */
+public final class LocalJoin {
+  /** It gives the nodes of its argument, as a join's matches. No query can write its name. */
+  public static final String FUNCTION = "local join";
+
+  /** The same for a path whose steps to children are known to have one node at most. */
+  public static final String TO_ONE = "local join to one";
+
+  private final Context starts;
+  private final Context partners;
+  private final Route route;
+  private final LocalPairs pairs;
+  private final PartRows parts;
+  private final Context rows;
+  private final Crossing toPairs = new Hop(Way.TO_PAIRS);
+  private final Crossing toStart = new Hop(Way.TO_START);
+  private final Crossing toPartner = new Hop(Way.TO_PARTNER);
+  private final Crossing fromPartner = new Hop(Way.FROM_PARTNER);
+
+  private enum Way {
+    TO_PAIRS,
+    TO_START,
+    TO_PARTNER,
+    FROM_PARTNER
+  }
+
+  private LocalJoin(Context starts, Route route) {
+    this.starts = starts;
+    this.route = route;
+    partners = starts.enter(new Value.Nodes(route, null));
+    pairs =
+        new LocalPairs(ofPartners(LocalPairs.PARTNERS, Carrying.ofNumbers(Amounts.ONE.operator())));
+    parts = new PartRows(pairs.parts(), starts.wanted());
+    rows = starts.enter(parts);
+  }
+
+  /** The same nodes, which may now be used together with the row in hand. */
+  public static Value of(Context context, Value value) {
+    if (!(value instanceof Value.Nodes nodes) || nodes.route().isFunctional()) {
+      return value;
+    }
+    if (!context.isInDocument() || nodes.isConstant() || nodes.route().hasJoin()) {
+      throw Refusal.unsupported("a local join starts at the document's own rows");
+    }
+    var _ = context.compilation().choosesToHope();
+    var join = new LocalJoin(context, nodes.route());
+    return nodes.along(
+        new ThroughPairs(
+                context, join.toPairs.route(), join.toPartner.route(), join.partners, false)
+            .route());
+  }
+
+  public static Value toOne(Context context, Value value) {
+    return value instanceof Value.Nodes nodes ? PairedNodes.asOne(nodes) : value;
+  }
+
+  private <V> Operator<Cells<ByPosition<V>>> ofPartners(
+      ByPosition.Union<V> union, Operator<Cells<V>> values) {
+    var own = LocalPairs.positioned(Carrying.where(partners.wanted().operator(), values));
+    return Carrying.where(starts.wanted().operator(), route.backward(new Carried<>(union), own));
+  }
+
+  private static Amounts total(Carrier carrier, NumberCombiner kind, Amounts values) {
+    return Amounts.of(
+        Carrying.toNumbers(carrier.carry(kind, Carrying.ofNumbers(values.operator()))));
+  }
+
+  /** One of the four relations between the pairs and their two rows. */
+  private final class Hop implements Crossing {
+    private final Way way;
+
+    Hop(Way way) {
+      this.way = way;
+    }
+
+    @Override
+    public Context targets() {
+      return switch (way) {
+        case TO_START -> starts;
+        case TO_PARTNER -> partners;
+        case TO_PAIRS, FROM_PARTNER -> rows;
+      };
+    }
+
+    @Override
+    public boolean isFunctional() {
+      return way == Way.TO_START || way == Way.TO_PARTNER;
+    }
+
+    @Override
+    public boolean leadsBack() {
+      return !isFunctional();
+    }
+
+    @Override
+    public Matching reversed() {
+      return switch (way) {
+        case TO_PAIRS -> toStart;
+        case TO_START -> toPairs;
+        case TO_PARTNER -> fromPartner;
+        case FROM_PARTNER -> toPartner;
+      };
+    }
+
+    @Override
+    public Mask any(Mask targets) {
+      return isFunctional() && candidates().implies(targets)
+          ? Mask.ALL
+          : Crossing.super.any(targets);
+    }
+
+    @Override
+    public Amounts total(NumberCombiner kind, Amounts values) {
+      if (isFunctional()
+          && values.constant() instanceof Constant<BigDecimal> same
+          && candidates().implies(values.valid())) {
+        return Amounts.of(same);
+      }
+      return values.valid().isNone() ? values : LocalJoin.total(this, kind, values);
+    }
+
+    @Override
+    public <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values) {
+      var union = new ByPosition.Union<>(combiner);
+      return switch (way) {
+        case TO_PAIRS -> parts.carry(combiner, values);
+        case TO_START -> PartColumns.fromOwner(parts.parts(), values);
+        case TO_PARTNER -> pairs.ofPartner(union, ofPartners(union, values));
+        case FROM_PARTNER ->
+            LocalPairs.own(union, route.spread(new Carried<>(union), pairs.byPartner(values)));
+      };
+    }
+  }
+}
