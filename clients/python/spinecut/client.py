@@ -599,11 +599,16 @@ class Client:
         return self._cluster.send(Request("GET", _path("documents", document, version=version)))
 
     def projections(self, document: str, *, wait: bool = False) -> list[Json]:
-        """A document's projections, as the API gives them. `wait` lasts until none is pending."""
+        """A document's projections, as the API gives them.
+
+        `wait` lasts until none is pending and the guesses that follow an ingest have been made.
+        """
         request = Request("GET", _path("documents", document, "projections"))
         while True:
-            listed: list[Json] = self._cluster.send(request)["projections"]
-            if not wait or all(each["state"] != "pending" for each in listed):
+            reply = self._cluster.send(request)
+            listed: list[Json] = reply["projections"]
+            busy = reply.get("guessing") or any(each["state"] == "pending" for each in listed)
+            if not wait or not busy:
                 return listed
             time.sleep(_WAIT_MILLIS / 1000)
 

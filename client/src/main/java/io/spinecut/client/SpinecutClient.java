@@ -266,22 +266,23 @@ public final class SpinecutClient {
   }
 
   public List<Projection> projections(String document) {
-    return transport
-        .call(new Request("GET", "documents", document, "projections"))
-        .objects("projections")
-        .stream()
-        .map(Projection::new)
-        .toList();
+    return listProjections(document).objects("projections").stream().map(Projection::new).toList();
   }
 
-  /** The same, once none is pending. */
+  private JsonObject listProjections(String document) {
+    return transport.call(new Request("GET", "documents", document, "projections"));
+  }
+
+  /** The same, once none is pending and the guesses that follow an ingest have been made. */
   public List<Projection> awaitProjections(String document) {
-    List<Projection> all = projections(document);
-    while (all.stream().anyMatch(it -> it.state().equals("pending"))) {
+    while (true) {
+      JsonObject reply = listProjections(document);
+      List<Projection> all = reply.objects("projections").stream().map(Projection::new).toList();
+      if (!reply.flag("guessing") && all.stream().noneMatch(it -> it.state().equals("pending"))) {
+        return all;
+      }
       Retries.pause();
-      all = projections(document);
     }
-    return all;
   }
 
   /** Asks for a projection of the rows on a path, by a key that starts at a row. */

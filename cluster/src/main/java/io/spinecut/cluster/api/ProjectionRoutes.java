@@ -1,5 +1,6 @@
 package io.spinecut.cluster.api;
 
+import io.spinecut.cluster.projections.ProjectionGuesser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,6 +29,7 @@ public final class ProjectionRoutes {
   private final CatalogView view;
   private final Tickets tickets;
   private final ProjectionAdvisor advisor;
+  private final ProjectionGuesser guesser;
   private final ProjectionBudget budget;
 
   public ProjectionRoutes(
@@ -35,7 +37,9 @@ public final class ProjectionRoutes {
       CatalogView view,
       Tickets tickets,
       ProjectionAdvisor advisor,
+      ProjectionGuesser guesser,
       ProjectionBudget budget) {
+    this.guesser = guesser;
     this.advisor = advisor;
     this.budget = budget;
     this.tickets = tickets;
@@ -54,13 +58,15 @@ public final class ProjectionRoutes {
     String document = document(context, caller);
     // A caller who waits for the builds then sees those that his queries have led to.
     advisor.advise();
+    // Guesses that end after this are listed, or the caller is told to ask again.
+    boolean isGuessing = guesser.isGuessing(document);
     List<ProjectionEntry> entries = catalog.projections(document);
     // A query here then finds what this reply calls ready.
     view.refresh();
     if (budget.enforce(document)) {
       entries = catalog.projections(document);
     }
-    ObjectNode body = Json.object().put("document", document);
+    ObjectNode body = Json.object().put("document", document).put("guessing", isGuessing);
     ArrayNode list = body.putArray("projections");
     entries.stream()
         .filter(it -> ProjectionState.of(it) != ProjectionState.DROPPED)

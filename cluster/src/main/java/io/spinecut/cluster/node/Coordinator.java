@@ -215,11 +215,11 @@ final class Coordinator {
             tickets)
         .addTo(routes);
     var budget = new ProjectionBudget(catalog, view, projecting);
-    new ProjectionRoutes(catalog, view, tickets, advisor, budget).addTo(routes);
+    var guesser = new ProjectionGuesser(config.id(), catalog, view, this::open, projecting);
+    new ProjectionRoutes(catalog, view, tickets, advisor, guesser, budget).addTo(routes);
     var builder = new ProjectionBuilder(config.id(), catalog, view, derivations);
     parts.add(new Chore("projections", REFRESH, REFRESH, builder::tick));
     parts.add(new Chore("projection-advice", REFRESH, REFRESH, advisor::advise));
-    var guesser = new ProjectionGuesser(config.id(), catalog, view, this::open, projecting);
     parts.add(new Chore("projection-guesses", Duration.ZERO, GUESSES, guesser::tick));
     parts.add(new Chore("projection-uses", UPKEEP, UPKEEP, () -> projections.reportUses(catalog)));
     parts.add(new Chore("projection-budget", UPKEEP, UPKEEP, budget::enforce));

@@ -1,5 +1,9 @@
 package io.spinecut.cluster.projections;
 
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.queries.ProjectionChooser;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Group;
@@ -33,11 +37,21 @@ public final class ProjectionGuesser {
   /** Records with many keys don't shrink by more. */
   private static final int MOST_COMPRESSION = 50;
 
+  /** An older document gets none for being listed. */
+  private static final Duration RECENT = Duration.ofMinutes(10);
+
   private final String node;
   private final Catalog catalog;
   private final CatalogView view;
   private final Evaluator evaluator;
   private final ProjectionSettings settings;
+
+  /** By upload, the guessing that this coordinator has begun. */
+  private final Cache<String, Thread> begun =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterWrite(RECENT.multipliedBy(2))
+          .build();
 
   /** The uploads that the last tick saw. */
   private @Nullable Set<String> known;
@@ -57,7 +71,7 @@ public final class ProjectionGuesser {
 
   /** For one thread. It calls the catalog only after a large ingest. */
   public void tick() {
-    if (settings.budgetPercent() == 0 || !view.hasProjections()) {
+    if (!isOn()) {
       return;
     }
     List<Placement> placements = view.placements();
@@ -72,8 +86,47 @@ public final class ProjectionGuesser {
             .distinct()
             .toList();
     if (!documents.isEmpty() && catalog.acquireLease(LEASE, node, LEASE_TIME)) {
-      documents.forEach(this::guessFor);
+      documents.forEach(this::guessAndWait);
     }
+  }
+
+  private boolean isOn() {
+    return settings.budgetPercent() > 0 && view.hasProjections();
+  }
+
+  private void guessAndWait(String document) {
+    try {
+      if (guessing(document) instanceof Thread thread) {
+        thread.join();
+      }
+    } catch (SpinecutException e) {
+      LOG.info("no projection of {} was guessed: {}", document, e.code());
+    } catch (InterruptedException e) {
+      throw Concurrency.interrupted();
+    }
+  }
+
+  /**
+   * Whether guesses for a document may still come. No coordinator can tell that another has found
+   * none, so one that is asked looks for itself.
+   */
+  public boolean isGuessing(String document) {
+    return isOn() && guessing(document) instanceof Thread thread && thread.isAlive();
+  }
+
+  /** Begins it if it is due. */
+  private @Nullable Thread guessing(String document) {
+    Version version = catalog.resolve(document, Conventions.LATEST, Duration.ZERO);
+    boolean isDue =
+        view.projections(document).isEmpty()
+            && System.currentTimeMillis() - version.getCommittedAt() < RECENT.toMillis()
+            && VersionInfo.of(version).sourceBytes() >= settings.leastBytes()
+            && !view.placement(version).getAppended();
+    return isDue
+        ? begun.get(
+            version.getUploadId(),
+            _ -> Thread.ofPlatform().daemon().name("guess").start(() -> guessFor(version)))
+        : begun.getIfPresent(version.getUploadId());
   }
 
   private boolean mayBeLarge(Placement placement) {
@@ -81,13 +134,10 @@ public final class ProjectionGuesser {
     return stored * MOST_COMPRESSION >= settings.leastBytes();
   }
 
-  private void guessFor(String document) {
+  private void guessFor(Version version) {
+    String document = version.getDocument();
     try {
-      Version version = catalog.resolve(document, Conventions.LATEST, Duration.ZERO);
       VersionInfo info = VersionInfo.of(version);
-      if (info.sourceBytes() < settings.leastBytes()) {
-        return;
-      }
       List<Definition> guesses =
           LikelyKeys.of(
               Format.parse(info.format()) == Format.XML,
@@ -95,6 +145,11 @@ public final class ProjectionGuesser {
               (query, page) ->
                   evaluator.runInBackground(
                       "guess/" + version.getUploadId(), version, query, page));
+      // Another coordinator may have guessed meanwhile, from another sample.
+      if (guesses.isEmpty()
+          || catalog.projections(document).stream().anyMatch(ProjectionChooser::isGuess)) {
+        return;
+      }
       for (Definition guess : guesses) {
         var _ =
             catalog.addProjection(

@@ -81,7 +81,11 @@ class AutomaticProjectionsTest {
   }
 
   private JsonNode settled(String document) {
-    TestCluster.await(() -> !listed(document).findValuesAsText("state").contains("pending"));
+    TestCluster.await(() -> {
+      JsonNode reply = admin.get(pathOf(document)).expect(200);
+      return !reply.path("guessing").asBoolean()
+          && !reply.findValuesAsText("state").contains("pending");
+    });
     return listed(document);
   }
 
@@ -146,7 +150,6 @@ class AutomaticProjectionsTest {
                         at % 2 == 0 ? "null" : "\"r" + random.nextInt(2_000) + "\"",
                         letters(random, 400)))
             .collect(Collectors.joining()));
-    TestCluster.await(() -> !listed("linked").isEmpty());
     JsonNode guess = settled("linked").path(0);
     assertThat(guess.path("key").asText()).isEqualTo("id, after");
     String join =
