@@ -84,16 +84,16 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
 
   private Report perform(Task task, Shelf.Opener shelves) {
     return switch (task.getStepCase()) {
-      case MERGE -> merge(task.getInputs(0), task.getMerge(), shelves);
+      case MERGE -> merge(task.getInputs(0), shelves);
       case PROJECT -> project(task, shelves);
       default -> task.hasDrafting() ? draft(task, spell(task, shelves)) : scatter(task, shelves);
     };
   }
 
-  private Report merge(Input input, int blockBytes, Shelf.Opener shelves) {
+  private Report merge(Input input, Shelf.Opener shelves) {
     Merge merge = SortedRows.fetchMerge(input, shelves);
     return SortedRows.deliver(
-        compute(() -> merge.runInMemory(blockBytes, compute::giveWay)), input, shelves);
+        compute(() -> merge.runInMemory(compute::giveWay)), input, shelves);
   }
 
   private Report project(Task task, Shelf.Opener shelves) {

@@ -2,6 +2,9 @@ package io.spinecut.cluster.ingest;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.Semaphore;
 import io.spinecut.tree.error.Tunings;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -38,20 +41,30 @@ public final class BackgroundThreads implements IngestWorker.Compute {
   private static final ScopedValue<Boolean> IS_LOWERED = ScopedValue.newInstance();
 
   private final ThreadPoolExecutor pool;
+  private final ThreadPoolExecutor urgentPool;
+
+  /** The two pools together compute on no more threads than one has. */
+  private final Semaphore places;
+
   private final Runnable pause;
+  private final BooleanSupplier isUrgent;
 
   /** The threads end when they have been idle for a while, so there is nothing to close. */
   public BackgroundThreads(int threads, Runnable pause) {
+    this(threads, pause, () -> false);
+  }
+
+  /** Work that comes while {@code isUrgent} holds keeps the niceness of queries. */
+  public BackgroundThreads(int threads, Runnable pause, BooleanSupplier isUrgent) {
     this.pause = pause;
+    this.isUrgent = isUrgent;
+    places = new Semaphore(threads, true);
     WAKER.prestartCoreThread();
     var factory = Thread.ofPlatform().name("ingest-", 0).daemon().factory();
+    urgentPool = poolOf(threads, factory);
     pool =
-        new ThreadPoolExecutor(
+        poolOf(
             threads,
-            threads,
-            30,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
             work -> {
               boolean inherits = IS_LOWERED.isBound();
               return factory.newThread(() -> {
@@ -61,7 +74,14 @@ public final class BackgroundThreads implements IngestWorker.Compute {
                 ScopedValue.where(IS_LOWERED, true).run(work);
               });
             });
+  }
+
+  private static ThreadPoolExecutor poolOf(int threads, ThreadFactory factory) {
+    var pool =
+        new ThreadPoolExecutor(
+            threads, threads, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
     pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   /** A quarter of a core that a query wants too. With less, a busy host starves an upload. */
@@ -73,12 +93,15 @@ public final class BackgroundThreads implements IngestWorker.Compute {
   /** An interrupt doesn't end the wait, since the work may still be using the caller's buffers. */
   @Override
   public byte[] run(Supplier<byte[]> work) {
+    places.acquireUninterruptibly();
     try {
-      return CompletableFuture.supplyAsync(work, pool)
+      return CompletableFuture.supplyAsync(work, isUrgent.getAsBoolean() ? urgentPool : pool)
           .whenCompleteAsync((_, _) -> {}, WAKER)
           .join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      places.release();
     }
   }
 

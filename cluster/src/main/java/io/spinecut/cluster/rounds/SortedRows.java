@@ -1,5 +1,7 @@
 package io.spinecut.cluster.rounds;
 
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.rounds.proto.Delivery;
 import io.spinecut.cluster.rounds.proto.Input;
@@ -15,35 +17,30 @@ import java.util.List;
 
 /** Brings the sorted runs that a query has left to the tasks that each read one range of keys. */
 public final class SortedRows {
-  /** A range wastes about one block of each merged run, so it should read several. */
-  private static final int BLOCKS_PER_RUN = 8;
-
-  /** The coordinator has the bounds of every block in memory. */
-  private static final int LEAST_BLOCK_BYTES = 16 << 10;
-
-  private static final int MOST_BLOCK_BYTES = 64 << 10;
-
   private SortedRows() {}
 
   /** Ranges of about so many bytes. If the runs are many, each worker first merges its own. */
   public static List<KeyRange> ranges(List<Run> runs, long bytes, Crew crew, Shelf shelf) {
-    long homes = Math.max(1, runs.stream().mapToLong(shelf::homeOf).distinct().count());
-    int blockBytes =
-        Math.clamp(bytes / BLOCKS_PER_RUN / homes, LEAST_BLOCK_BYTES, MOST_BLOCK_BYTES);
-    return KeyRange.of(
-        runs, bytes, shelf::homeOf, merges -> merge(merges, blockBytes, crew, shelf));
+    return KeyRange.of(runs, bytes, shelf::homeOf, merges -> merge(merges, crew, shelf));
   }
 
-  private static List<Run> merge(List<Merge> merges, int blockBytes, Crew crew, Shelf shelf) {
+  private static List<Run> merge(List<Merge> merges, Crew crew, Shelf shelf) {
     List<Long> disks = merges.stream().map(it -> shelf.homeOf(it.runs().getFirst())).toList();
-    return crew.runNear("merging", disks, at -> taskOf(merges.get(at), blockBytes, shelf)).stream()
+    // Runs from everywhere would give the workers uneven shares.
+    boolean areInPlace =
+        IntStream.range(0, merges.size())
+            .allMatch(at -> shelf.homeOf(merges.get(at).runs().getLast()) == disks.get(at));
+    IntFunction<Task.Builder> tasks = at -> taskOf(merges.get(at), shelf);
+    List<Report> reports =
+        areInPlace ? crew.runNear("merging", disks, tasks) : crew.run("merging", merges.size(), tasks);
+    return reports.stream()
         .map(it -> Wire.decode(it.getDeliveries(0).getRun().toByteArray(), Run::read))
         .toList();
   }
 
-  private static Task.Builder taskOf(Merge merge, int blockBytes, Shelf shelf) {
+  private static Task.Builder taskOf(Merge merge, Shelf shelf) {
     return Task.newBuilder()
-        .setMerge(blockBytes)
+        .setMerge(true)
         .addInputs(input(Wire.encode(merge::write), merge.bytes(), shelf));
   }
 

@@ -68,7 +68,7 @@ public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
     buildNotedNanos = System.nanoTime();
   }
 
-  boolean isBuilding() {
+  public boolean isBuilding() {
     return System.nanoTime() - buildNotedNanos < BUILD_GRACE_NANOS;
   }
 

@@ -15,6 +15,18 @@ import org.junit.jupiter.api.condition.OS;
 class BackgroundThreadsTest {
   private final BackgroundThreads threads = new BackgroundThreads(1, () -> {});
 
+  private final Supplier<byte[]> niceness =
+      () -> {
+        String stat = Uncheck.get(() -> Files.readString(Path.of("/proc/thread-self/stat")));
+        return new byte[] {Byte.parseByte(stat.split(" ", -1)[18])};
+      };
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void urgentWorkIsAsNiceAsItsCaller() {
+    assertThat(new BackgroundThreads(1, () -> {}, () -> true).run(niceness)).isEqualTo(niceness.get());
+  }
+
   @Test
   void anInterruptedCallerStillWaitsForTheWork() {
     Thread.currentThread().interrupt();
@@ -27,11 +39,6 @@ class BackgroundThreadsTest {
   @EnabledOnOs(OS.LINUX)
   void threadsThatStartOneAnotherAreEquallyNice() {
     var others = new BackgroundThreads(1, () -> {});
-    Supplier<byte[]> niceness =
-        () -> {
-          String stat = Uncheck.get(() -> Files.readString(Path.of("/proc/thread-self/stat")));
-          return new byte[] {Byte.parseByte(stat.split(" ", -1)[18])};
-        };
     assertThat(threads.run(() -> others.run(niceness))).isEqualTo(threads.run(niceness));
   }
 

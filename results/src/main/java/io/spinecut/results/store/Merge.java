@@ -23,6 +23,9 @@ public record Merge(List<Run> runs, byte[] from, byte[] to, boolean last) {
   /** How many runs are read before any of their rows is due. */
   private static final int RUNS_AHEAD = 16;
 
+  /** With these, a {@link KeyRange} can read a hundred runs, which saves merging them again. */
+  private static final int SMALL_BLOCK_BYTES = 64 << 10;
+
   /** How many it reads. */
   public long bytes() {
     return runs.stream().mapToLong(Run::bytes).sum();
@@ -55,9 +58,9 @@ public record Merge(List<Run> runs, byte[] from, byte[] to, boolean last) {
    *
    * @param pause is called for each row, and may wait
    */
-  public Run runInMemory(int blockBytes, Runnable pause) {
+  public Run runInMemory(Runnable pause) {
     RunWriter out = new RunWriter(new Packer(NoShelf.INSTANCE, last), !last);
-    out.setBlockBytes(blockBytes);
+    out.setBlockBytes(SMALL_BLOCK_BYTES);
     return write(out, NoShelf.INSTANCE, 0, pause);
   }
 

@@ -172,7 +172,7 @@ final class MergePlan {
     byte[] before = Block.NOTHING;
     long bytes = atFirst;
     for (Block block : blocks) {
-      if (bytes >= wanted && KEYS.compare(before, block.low()) < 0) {
+      if (bytes >= wanted && isSurelyBefore(before, block.low())) {
         cuts.add(new Cut(before, block.low()));
         bytes = 0;
       }
@@ -183,6 +183,12 @@ final class MergePlan {
       cuts.add(new Cut(before, Block.NOTHING));
     }
     return cuts;
+  }
+
+  /** Whether every key that begins with this bound is less than the other, which isn't less. */
+  private static boolean isSurelyBefore(byte[] low, byte[] other) {
+    int differs = Arrays.mismatch(low, other);
+    return differs >= 0 && differs < low.length;
   }
 
   private static Merge range(List<Run> runs, byte[] from, byte[] to, boolean last) {

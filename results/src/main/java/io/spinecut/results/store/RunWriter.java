@@ -14,6 +14,9 @@ final class RunWriter {
   /** A longer key is cut short in a block's bounds. */
   private static final int BOUND_BYTES = 256;
 
+  /** Otherwise bounds end so far after the first byte in which the block's keys differ. */
+  private static final int SPARE_BOUND_BYTES = 10;
+
   private final Packer packer;
   private final boolean keyed;
   private final Buffer block = new Buffer(1 << 10);
@@ -55,14 +58,15 @@ final class RunWriter {
 
   private void endBlock() {
     if (rows > 0) {
+      int most = Math.min(BOUND_BYTES, sharedBytes() + SPARE_BOUND_BYTES);
       packer.add(
           Block.carrying(
               block.bytes(),
               0,
               block.size(),
               rows,
-              bound(0, false),
-              bound(lastRow, true),
+              bound(0, most, false),
+              bound(lastRow, most, true),
               packing));
       block.clear();
       rows = 0;
@@ -70,9 +74,19 @@ final class RunWriter {
     }
   }
 
-  private byte[] bound(int row, boolean upper) {
+  /** How many bytes all keys of the block begin with. */
+  private int sharedBytes() {
+    byte[] bytes = block.bytes();
+    int start = reader.open(bytes, 0, block.size()).next().keyStart();
+    int end = reader.keyEnd();
+    reader.open(bytes, lastRow, block.size()).next();
+    int differs = Arrays.mismatch(bytes, start, end, bytes, reader.keyStart(), reader.keyEnd());
+    return differs < 0 ? end - start : differs;
+  }
+
+  private byte[] bound(int row, int most, boolean upper) {
     reader.open(block.bytes(), row, block.size()).next();
-    int end = Math.min(reader.keyEnd(), reader.keyStart() + BOUND_BYTES);
+    int end = Math.min(reader.keyEnd(), reader.keyStart() + most);
     if (!upper || end == reader.keyEnd()) {
       return Arrays.copyOfRange(block.bytes(), reader.keyStart(), end);
     }

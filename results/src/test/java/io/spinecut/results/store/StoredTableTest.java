@@ -3,6 +3,7 @@ package io.spinecut.results.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import io.spinecut.results.rows.Batch;
 import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.CellKind;
@@ -170,7 +171,22 @@ class StoredTableTest {
   })
   void keyRangesHaveEachRowOnceAndKnowTheRowBeforeThem(
       int count, int keys, int sharedBytes, int tasks, int leastRanges) throws IOException {
-    List<Row> rows = rows(count, keys, sharedBytes);
+    assertRanges(rows(count, keys, sharedBytes), tasks, leastRanges);
+  }
+
+  /** A block within one group has long bounds, and one that spans several has short ones. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9, 40})
+  void soDoThoseOfKeysInGroupsThatShareLongStarts(int groups) throws IOException {
+    var random = new Random(groups);
+    List<Row> rows =
+        IntStream.range(0, 40_000)
+            .mapToObj(at -> new Row(random.nextInt(groups) + "x".repeat(40) + random.nextInt(999), at))
+            .toList();
+    assertRanges(rows, 8, 10);
+  }
+
+  private void assertRanges(List<Row> rows, int tasks, int leastRanges) throws IOException {
     var piles = List.of(List.of(pile(rows, tasks, false)));
     List<Run> runs = StoredTable.of(List.of("v"), piles, new RunShelf(shelf)).runs();
     assertThat(rounds).isEmpty();
