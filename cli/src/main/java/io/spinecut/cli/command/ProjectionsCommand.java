@@ -31,7 +31,7 @@ final class ProjectionsCommand extends ClientCommand {
   @Option(names = "--drop", paramLabel = "ID", description = "Drop this one.")
   @Nullable String dropped;
 
-  @Option(names = "--wait", description = "Return once none is pending.")
+  @Option(names = "--wait", description = "Return once none is pending or being guessed.")
   boolean waits;
 
   @Option(names = "--json", description = "Print the list as the API gives it.")

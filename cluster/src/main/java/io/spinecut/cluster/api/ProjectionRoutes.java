@@ -1,6 +1,5 @@
 package io.spinecut.cluster.api;
 
-import io.spinecut.cluster.projections.ProjectionGuesser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -11,6 +10,7 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.projections.ProjectionAdvisor;
 import io.spinecut.cluster.projections.ProjectionBudget;
+import io.spinecut.cluster.projections.ProjectionGuesser;
 import io.spinecut.cluster.projections.ProjectionState;
 import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.cluster.security.Caller;

@@ -92,8 +92,7 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
 
   private Report merge(Input input, Shelf.Opener shelves) {
     Merge merge = SortedRows.fetchMerge(input, shelves);
-    return SortedRows.deliver(
-        compute(() -> merge.runInMemory(compute::giveWay)), input, shelves);
+    return SortedRows.deliver(compute(() -> merge.runInMemory(compute::giveWay)), input, shelves);
   }
 
   private Report project(Task task, Shelf.Opener shelves) {

@@ -2,17 +2,17 @@ package io.spinecut.cluster.ingest;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.Semaphore;
 import io.spinecut.tree.error.Tunings;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

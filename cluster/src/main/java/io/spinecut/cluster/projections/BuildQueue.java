@@ -22,7 +22,7 @@ final class BuildQueue {
   private static final int AUTOMATIC_AT_ONCE = 3;
 
   /** A build waits no longer for one of a far larger document. */
-  static final Duration LONGEST_TURN = Duration.ofSeconds(30);
+  static final Duration LONGEST_TURN = Duration.ofMinutes(2);
 
   private static final Duration LEAST_REST = Duration.ofSeconds(2);
   private static final int MOST_DOUBLINGS = 8;

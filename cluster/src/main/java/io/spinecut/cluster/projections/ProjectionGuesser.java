@@ -1,9 +1,7 @@
 package io.spinecut.cluster.projections;
 
-import io.spinecut.cluster.storage.Concurrency;
-import io.spinecut.cluster.queries.ProjectionChooser;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Group;
@@ -11,6 +9,8 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.Evaluator;
+import io.spinecut.cluster.queries.ProjectionChooser;
+import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.query.materialize.LikelyKeys;

@@ -1,7 +1,5 @@
 package io.spinecut.cluster.rounds;
 
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.rounds.proto.Delivery;
 import io.spinecut.cluster.rounds.proto.Input;
@@ -14,6 +12,8 @@ import io.spinecut.results.store.Merge;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Brings the sorted runs that a query has left to the tasks that each read one range of keys. */
 public final class SortedRows {
@@ -32,7 +32,9 @@ public final class SortedRows {
             .allMatch(at -> shelf.homeOf(merges.get(at).runs().getLast()) == disks.get(at));
     IntFunction<Task.Builder> tasks = at -> taskOf(merges.get(at), shelf);
     List<Report> reports =
-        areInPlace ? crew.runNear("merging", disks, tasks) : crew.run("merging", merges.size(), tasks);
+        areInPlace
+            ? crew.runNear("merging", disks, tasks)
+            : crew.run("merging", merges.size(), tasks);
     return reports.stream()
         .map(it -> Wire.decode(it.getDeliveries(0).getRun().toByteArray(), Run::read))
         .toList();

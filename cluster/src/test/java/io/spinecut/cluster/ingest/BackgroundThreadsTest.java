@@ -24,7 +24,8 @@ class BackgroundThreadsTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void urgentWorkIsAsNiceAsItsCaller() {
-    assertThat(new BackgroundThreads(1, () -> {}, () -> true).run(niceness)).isEqualTo(niceness.get());
+    assertThat(new BackgroundThreads(1, () -> {}, () -> true).run(niceness))
+        .isEqualTo(niceness.get());
   }
 
   @Test

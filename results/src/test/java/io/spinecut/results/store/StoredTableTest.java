@@ -3,7 +3,6 @@ package io.spinecut.results.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import io.spinecut.results.rows.Batch;
 import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.CellKind;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoredTableTest {
   private record Row(String key, int position) {
@@ -181,7 +181,8 @@ class StoredTableTest {
     var random = new Random(groups);
     List<Row> rows =
         IntStream.range(0, 40_000)
-            .mapToObj(at -> new Row(random.nextInt(groups) + "x".repeat(40) + random.nextInt(999), at))
+            .mapToObj(
+                at -> new Row(random.nextInt(groups) + "x".repeat(40) + random.nextInt(999), at))
             .toList();
     assertRanges(rows, 8, 10);
   }
