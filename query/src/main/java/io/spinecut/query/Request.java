@@ -5,13 +5,16 @@ import io.spinecut.query.logical.PlanReader;
 import io.spinecut.query.logical.PlanWriter;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.Compiler;
+import io.spinecut.query.lower.function.TimeZones;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Output;
+import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Profile;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -43,6 +46,7 @@ record Request(
 
   void write(DataOutput out) throws IOException {
     PlanWriter.write(plan, out, _ -> {});
+    Wire.writeString(out, TimeZones.editionFor(plan));
     out.writeByte(answer.ordinal());
     out.writeByte(sets.ordinal());
     out.writeByte(guarding.ordinal());
@@ -54,8 +58,16 @@ record Request(
   }
 
   static Request read(DataInput in) throws IOException {
+    Program plan = PlanReader.read(in);
+    String theirs = Wire.readString(in);
+    if (!theirs.isEmpty() && !theirs.equals(TimeZones.editionFor(plan))) {
+      throw SpinecutException.unavailable(
+          "ENGINE_MISMATCH",
+          "this worker's JDK has the time zones of %s, and the coordinator's those of %s: give all nodes one JDK"
+              .formatted(TimeZones.editionFor(plan), theirs));
+    }
     return new Request(
-        PlanReader.read(in),
+        plan,
         AnswerForm.values()[in.readByte()],
         SetPlan.values()[in.readByte()],
         Guarding.values()[in.readByte()],

@@ -15,7 +15,13 @@ public record DeclaredType(@Nullable String cast, boolean many) {
   public static final DeclaredType ANY = new DeclaredType(null, true);
 
   private static final Set<String> CASTS =
-      Set.of("xs:string", "xs:boolean", "xs:date", "xs:dateTime");
+      Set.of(
+          "xs:string",
+          "xs:boolean",
+          "xs:date",
+          "xs:dateTime",
+          "xs:dayTimeDuration",
+          "xs:yearMonthDuration");
   private static final String NUMBERS =
       "xs:(decimal|double|float|numeric|(?i:.*(integer|long|int|short|byte)))";
 

@@ -105,6 +105,9 @@ final class Lexer {
   private Token token() {
     int start = next;
     char first = text.charAt(next);
+    if (LeftOut.inText(text, start).orElse(null) instanceof String reason) {
+      throw source.error(start, "UNSUPPORTED", reason);
+    }
     if (first == '\'' || first == '"') {
       return new Token(Kind.STRING, string(first), start);
     }

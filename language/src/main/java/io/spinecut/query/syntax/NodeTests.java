@@ -36,9 +36,6 @@ final class NodeTests {
     if (tokens.peek().kind() != Token.Kind.NAME) {
       throw tokens.expected("a name, '*' or a test such as text()");
     }
-    if (tokens.at("Q", "{") && tokens.peek(1).position() == tokens.position() + 1) {
-      throw tokens.unsupported("names match as written in the file: write prefix:name or *:name");
-    }
     return new NodeTest(principal, tokens.take().text());
   }
 

@@ -71,6 +71,9 @@ final class Tokens {
   }
 
   SpinecutException expected(String what) {
+    if (LeftOut.inTokens(tokens, next).orElse(null) instanceof String reason) {
+      return unsupported(reason);
+    }
     String advice = Slips.advice(tokens, next).map(text -> ": " + text).orElse("");
     return error("QUERY_SYNTAX", "expected " + what + " but found " + peek().describe() + advice);
   }

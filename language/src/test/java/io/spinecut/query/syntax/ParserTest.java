@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParserTest {
   @ParameterizedTest
@@ -44,6 +45,64 @@ class ParserTest {
           """)
   void readsTwoSpellingsAlike(String brief, String spelledOut) {
     assertThat(withoutPositions(brief)).isEqualTo(withoutPositions(spelledOut));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "switch (a) case 1 return 2 default return 3",
+        "for $x in a return typeswitch ($x) case element() return 1 default return 2",
+        "try { 1 div 0 } catch * { 0 }",
+        "count(element a { 1 })",
+        "element { 'a' } { 1 }",
+        "attribute a { 1 }",
+        "text { 1 }",
+        "document { <a/> }",
+        "processing-instruction p { 1 }",
+        "ordered { a }",
+        "validate lax { a }",
+        "validate type t { a }",
+        "<!-- it's -->",
+        "<?p x?>",
+        "(# x:y #) { 1 }",
+        "``[a `{1}`]``",
+        "Q{http://a/b?c=%20&d}e",
+        "a/Q{}b",
+        "count#1",
+        "let $f := 1 return $f(2)",
+        "[1, 2](1)",
+        "contains(?, 'a')",
+        "a[?b = 1]",
+        "a?b",
+        "a => $f()",
+        "a => (count#1)()",
+        "map { 1: 2 }",
+        "array { 1 }",
+        "function($a) { 1 }",
+        "let $m as map(*) := a return 1",
+        "for $x allowing empty in a return 1",
+        "for $x in a order by $x collation 'c' return 1",
+        "for $x in a group by $x collation 'c' return 1",
+        "import module namespace m = 'm'; 1",
+        "import schema 's'; 1",
+        "module namespace m = 'm';",
+        "xquery version '3.1' encoding 'utf-8'; 1",
+        "xquery encoding 'utf-8'; 1",
+        "declare %private function local:f() { 1 }; 1",
+        "declare function local:f() external; 1",
+        "declare namespace p = 'p'; 1",
+        "declare context item := 1; 1",
+        "a instance of element()",
+        "namespace::*"
+      })
+  void standardSyntaxThatIsLeftOutIsNoSyntaxError(String query) {
+    assertThat(refusal(query).code()).isEqualTo("UNSUPPORTED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a % 2", "count(a) b", "text element", "a # b", "case when a then 1"})
+  void otherMistakesAreSyntaxErrors(String query) {
+    assertThat(refusal(query).code()).isEqualTo("QUERY_SYNTAX");
   }
 
   @Test

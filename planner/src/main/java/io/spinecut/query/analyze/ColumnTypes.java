@@ -34,6 +34,9 @@ import java.util.Set;
 public final class ColumnTypes {
   public static final int CORRELATION_PLACES = 13;
 
+  /** It is shown as a string, and no other string can be added up. */
+  private static final ItemKinds DURATION = ItemKinds.of(STRING);
+
   private static final int QUOTIENT_PLACES = 18;
   private static final String CONTEXT = ".";
 
@@ -101,8 +104,18 @@ public final class ColumnTypes {
   }
 
   private ItemKinds ofArithmetic(Expr.Arithmetic sum, Map<String, ItemKinds> scope) {
-    int left = values(of(sum.left(), scope)).places();
-    int right = values(of(sum.right(), scope)).places();
+    ItemKinds first = of(sum.left(), scope);
+    ItemKinds second = of(sum.right(), scope);
+    if (isDate(first) || isDate(second)) {
+      return isDate(first) && isDate(second) ? DURATION : isDate(first) ? first : second;
+    }
+    if (first.equals(DURATION) || second.equals(DURATION)) {
+      return sum.operator() == Expr.Operator.DIVIDE && second.equals(DURATION)
+          ? ItemKinds.number(QUOTIENT_PLACES)
+          : DURATION;
+    }
+    int left = values(first).places();
+    int right = values(second).places();
     return ItemKinds.number(
         switch (sum.operator()) {
           case ADD, SUBTRACT, MODULO -> Math.max(left, right);
@@ -110,6 +123,10 @@ public final class ColumnTypes {
           case DIVIDE -> Math.max(left, QUOTIENT_PLACES);
           case INTEGER_DIVIDE -> 0;
         });
+  }
+
+  private static boolean isDate(ItemKinds items) {
+    return items.types().contains(DATE) || items.types().contains(INSTANT);
   }
 
   private ItemKinds ofFlwor(Expr.Flwor flwor, Map<String, ItemKinds> scope) {
@@ -136,7 +153,18 @@ public final class ColumnTypes {
     ItemKinds first =
         of(arguments.isEmpty() ? new Expr.ContextItem(0) : arguments.getFirst(), scope);
     int places = values(first).places();
+    if (first.equals(DURATION) && call.name().matches("sum|avg|median|quantile")) {
+      return DURATION;
+    }
     return switch (call.name()) {
+      case "xs:dayTimeDuration",
+          "xs:yearMonthDuration",
+          "implicit-timezone",
+          "timezone-from-date",
+          "timezone-from-dateTime" ->
+          DURATION;
+      // With a zone, a date is shown as a string.
+      case "adjust-date-to-timezone" -> ItemKinds.of(STRING);
       case "head",
           "tail",
           "reverse",
@@ -172,6 +200,7 @@ public final class ColumnTypes {
           "floor",
           "ceiling",
           "hash",
+          "edit-distance",
           "string-length",
           "day-of-week",
           "to-unix-time",
@@ -179,13 +208,14 @@ public final class ColumnTypes {
           "xs:long",
           "xs:int" ->
           ItemKinds.number(0);
-      case String name when name.contains("-from-date") -> ItemKinds.number(0);
+      case String name when name.matches(".*-from-(date|dateTime|duration)") -> ItemKinds.number(0);
       case "exists",
           "empty",
           "not",
           "boolean",
           "true",
           "false",
+          "deep-equal",
           "has-children",
           "has-position",
           "contains",
@@ -196,7 +226,8 @@ public final class ColumnTypes {
           ItemKinds.of(BOOLEAN);
       // A date keeps the zone of its time, and is then shown as a string.
       case "xs:date" -> ItemKinds.of(first.types().contains(INSTANT) ? STRING : DATE);
-      case "xs:dateTime", "from-unix-time", "parse-ietf-date" -> ItemKinds.of(INSTANT);
+      case "xs:dateTime", "from-unix-time", "parse-ietf-date", "adjust-dateTime-to-timezone" ->
+          ItemKinds.of(INSTANT);
       // A column of which nothing is known is one of strings.
       default -> ItemKinds.NOTHING;
     };

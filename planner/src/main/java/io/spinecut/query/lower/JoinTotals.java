@@ -15,7 +15,9 @@ import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.KeyTotals;
+import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ final class JoinTotals {
 
   private final Translator translator;
   private Joiner join;
+  private boolean isOfNumbers = true;
   private Mask leftPresent = Mask.ALL;
   private Mask rightPresent = Mask.ALL;
 
@@ -97,7 +100,9 @@ final class JoinTotals {
             : List.of(new Product(Amounts.ONE, Amounts.ONE));
     List<Product> values =
         alone && counts ? List.of() : products(alone ? call("sum", result) : result);
-    if (!(KeyTotals.of(matched.matches(), leftPresent, rightPresent) instanceof KeyTotals totals)) {
+    if (!isOfNumbers
+        || !(KeyTotals.of(matched.matches(), leftPresent, rightPresent)
+            instanceof KeyTotals totals)) {
       return null;
     }
     Amounts total = sum(totals, counts ? items : values);
@@ -193,7 +198,13 @@ final class JoinTotals {
             .at(
                 expr.position(),
                 () -> {
-                  Value value = translator.translate(side, expr);
+                  Value value = Sequences.atomize(side, translator.translate(side, expr));
+                  if (ItemTypes.sample(value) instanceof Numeric it
+                      && it.unit() != Atom.Unit.NUMBER) {
+                    // Dates and durations are added up pair by pair.
+                    isOfNumbers = false;
+                    return Numeric.of(Amounts.ZERO);
+                  }
                   return (Numeric)
                       NumberFunctions.arithmetic(side, ADD, value, Numeric.of(Amounts.ZERO)).here();
                 });

@@ -66,7 +66,13 @@ class ExamplesTest {
    * follow, after commas.
    */
   @ParameterizedTest
-  @ValueSource(strings = {"reference/queries.md", "guide/cookbook.md", "reference/departures.md"})
+  @ValueSource(
+      strings = {
+        "reference/queries.md",
+        "guide/cookbook.md",
+        "reference/departures.md",
+        "reference/dates.md"
+      })
   void theDocsAreRight(String page) throws IOException {
     List<MatchResult> blocks =
         BLOCK.matcher(Files.readString(DOCS.resolve(page))).results().toList();

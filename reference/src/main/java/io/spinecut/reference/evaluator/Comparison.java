@@ -56,6 +56,7 @@ record Comparison(Relation relation) {
           throw value.fault("TYPE_ERROR", "a string that spells a Boolean");
       case Boolean _ -> !value.isBlank() && unequal(value);
       case Moment moment -> ofConverted(Moment.cast(value, moment.hasTime()), other);
+      case Period period -> ofConverted(Period.cast(value, period.isMonths()), other);
       default -> ofConverted(value.asNumber(), other);
     };
   }

@@ -372,14 +372,18 @@ public final class Evaluator {
 
   private static List<Object> arithmetic(
       Expr.Operator operator, List<Object> left, List<Object> right) {
-    List<Object> first = Values.operands(left);
-    List<Object> second = Values.operands(right);
+    List<Object> first = left.stream().anyMatch(Period::isTemporal) ? left : Values.operands(left);
+    List<Object> second =
+        right.stream().anyMatch(Period::isTemporal) ? right : Values.operands(right);
     if (!left.isEmpty() && !right.isEmpty()) {
       Values.atMostOne(left);
       Values.atMostOne(right);
     }
     if (first.isEmpty() || second.isEmpty()) {
       return List.of();
+    }
+    if (Period.isTemporal(first.getFirst()) || Period.isTemporal(second.getFirst())) {
+      return List.of(Period.calculate(operator, first.getFirst(), second.getFirst()));
     }
     if (!(first.getFirst() instanceof BigDecimal a)
         || !(second.getFirst() instanceof BigDecimal b)) {
@@ -399,7 +403,7 @@ public final class Evaluator {
         });
   }
 
-  private static BigDecimal divisor(BigDecimal number) {
+  static BigDecimal divisor(BigDecimal number) {
     if (number.signum() == 0) {
       throw SpinecutException.invalid("DIVISION_BY_ZERO", "division by zero");
     }

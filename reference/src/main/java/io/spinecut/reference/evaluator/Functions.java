@@ -10,6 +10,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -49,6 +50,22 @@ final class Functions {
     return function.equals("format-date") ? Moment.cast(atom, true) : Moment.of(atom);
   }
 
+  /** The moment in the zone that the fifth argument names, if there is one. */
+  private Optional<Moment> placed(Object given, Moment moment) {
+    return arguments.size() < 5
+            || arguments.getLast().isEmpty()
+            || (given instanceof Moment day && !day.hasTime())
+        ? Optional.of(moment)
+        : new Moment(moment.local(), moment.zone(), true).inZone(text(4));
+  }
+
+  private Optional<Moment> adjusted(Moment moment) {
+    return moment.inZone(
+        arguments.size() == 1
+            ? Period.of(Duration.ZERO)
+            : Values.atom(arguments.getLast()).orElse(null));
+  }
+
   List<Object> call(String name) {
     return switch (name) {
       case "sum", "avg", "min", "max", "median", "quantile" -> aggregate(name);
@@ -85,7 +102,26 @@ final class Functions {
           dated(atom ->
               Moment.of(atom).map(it -> BigDecimal.valueOf(it.local().getDayOfWeek().getValue())));
       case "format-date", "format-dateTime" ->
-          dated(atom -> pictured(atom, name).map(moment -> moment.format(text(1))));
+          dated(atom ->
+              pictured(atom, name)
+                  .flatMap(it -> placed(atom, it))
+                  .map(moment -> moment.format(text(1))));
+      case "xs:dayTimeDuration", "xs:yearMonthDuration" ->
+          dated(atom -> Period.cast(atom, name.contains("Month")));
+      case "years-from-duration",
+          "months-from-duration",
+          "days-from-duration",
+          "hours-from-duration",
+          "minutes-from-duration",
+          "seconds-from-duration" ->
+          cast(atom -> ((Period) atom).part(name));
+      case "adjust-date-to-timezone", "adjust-dateTime-to-timezone" ->
+          dated(atom -> Moment.cast(atom, name.contains("dateTime")).flatMap(this::adjusted));
+      case "timezone-from-date", "timezone-from-dateTime" ->
+          dated(atom ->
+              Moment.of(atom)
+                  .map(Moment::zone)
+                  .map(it -> Period.of(Duration.ofSeconds(it.getTotalSeconds()))));
       case "natural-key" -> Values.atom(first()).flatMap(VersionRule::naturalKey).stream().toList();
       case "parse-ietf-date" -> dated(IetfDate::parse);
       case "year-from-date",
@@ -125,6 +161,10 @@ final class Functions {
       case "false" -> false;
       case "position" -> BigDecimal.valueOf(scope.position());
       case "last" -> BigDecimal.valueOf(scope.size());
+      case "implicit-timezone" -> Period.of(Duration.ZERO);
+      case "deep-equal" -> Likeness.areDeepEqual(first(), arguments.getLast());
+      case "edit-distance" ->
+          BigDecimal.valueOf(Likeness.editDistance(characters(0), characters(1)));
       case "count" -> BigDecimal.valueOf(first().size());
       case "exists" -> !first().isEmpty();
       case "empty" -> first().isEmpty();
@@ -225,6 +265,12 @@ final class Functions {
     if (atoms.isEmpty()) {
       List<Object> zero = arguments.size() > 1 ? arguments.get(1) : List.of(BigDecimal.ZERO);
       return name.equals("sum") ? zero : List.of();
+    }
+    if (atoms.getFirst() instanceof Period period && !name.equals("min") && !name.equals("max")) {
+      List<List<Object>> amounts = new ArrayList<>(arguments);
+      amounts.set(0, atoms.stream().<Object>map(it -> ((Period) it).amount()).toList());
+      return List.of(
+          period.nearest((BigDecimal) new Functions(amounts, scope).aggregate(name).getFirst()));
     }
     if (atoms.contains(Special.NAN)) {
       atoms.forEach(Values::operand);

@@ -5,9 +5,11 @@ import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneRules;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Objects;
@@ -107,6 +109,59 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
       case "seconds" -> BigDecimal.valueOf(local.getSecond()).add(fraction);
       default -> BigDecimal.valueOf(start().getEpochSecond()).add(fraction);
     };
+  }
+
+  Moment plus(Period period) {
+    BigDecimal amount = period.amount();
+    if (amount.abs().compareTo(BigDecimal.valueOf(period.isMonths() ? 1e6 : 1e12)) > 0) {
+      throw outOfRange();
+    }
+    LocalDateTime later =
+        period.isMonths()
+            ? local.plusMonths(amount.longValueExact())
+            : local
+                .plusSeconds(amount.longValue())
+                .plusNanos(amount.remainder(BigDecimal.ONE).movePointRight(9).longValueExact());
+    return at(later, zone);
+  }
+
+  /** For a zone that is a duration, a name or null for none. Nothing, if the name is empty. */
+  Optional<Moment> inZone(@Nullable Object target) {
+    if (target == null) {
+      return Optional.of(at(local, null));
+    }
+    if (target instanceof Period period) {
+      if (period.amount().abs().compareTo(BigDecimal.valueOf(14 * 3600)) > 0
+          || period.part("seconds-from-duration").signum() != 0) {
+        throw SpinecutException.invalid("BAD_TIME_ZONE", period + " is no offset");
+      }
+      return Optional.of(at(ZoneOffset.ofTotalSeconds(period.amount().intValueExact())));
+    }
+    String name = Functions.scalarText(target);
+    if (name.isEmpty()) {
+      return Optional.empty();
+    }
+    if (!ZoneId.getAvailableZoneIds().contains(name) || !name.matches(".*/.*|UTC|GMT")) {
+      throw SpinecutException.invalid("BAD_TIME_ZONE", name + " is no zone");
+    }
+    ZoneRules rules = ZoneId.of(name).getRules();
+    ZoneOffset exact = zone == null ? rules.getOffset(local) : rules.getOffset(start());
+    return Optional.of(at(ZoneOffset.ofTotalSeconds(exact.getTotalSeconds() / 60 * 60)));
+  }
+
+  private Moment at(ZoneOffset offset) {
+    return at(zone == null ? local : LocalDateTime.ofInstant(start(), offset), offset);
+  }
+
+  private Moment at(LocalDateTime clock, @Nullable ZoneOffset offset) {
+    if (clock.getYear() < 0 || clock.getYear() > 9999) {
+      throw outOfRange();
+    }
+    return new Moment(hasTime ? clock : clock.truncatedTo(ChronoUnit.DAYS), offset, hasTime);
+  }
+
+  private static SpinecutException outOfRange() {
+    return SpinecutException.invalid("NOT_A_DATE", "a date is outside the years 0 to 9999");
   }
 
   /** For pictures with the commonest markers. */

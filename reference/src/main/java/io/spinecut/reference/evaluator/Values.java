@@ -19,8 +19,8 @@ import java.util.regex.Pattern;
  * Items and the conversions between them.
  *
  * <p>A value is a list of items. An item is a {@link TreeNode}, a {@link BigDecimal}, {@link
- * Special#NAN}, a {@link String}, a {@link Boolean}, a {@link Moment}, an {@link Untyped} or a
- * {@link Row}.
+ * Special#NAN}, a {@link String}, a {@link Boolean}, a {@link Moment}, a {@link Period}, an {@link
+ * Untyped} or a {@link Row}.
  */
 final class Values {
   private static final Pattern NUMBER =
@@ -185,6 +185,11 @@ final class Values {
         && right instanceof Moment second
         && first.hasTime() == second.hasTime()) {
       return first.start().compareTo(second.start());
+    }
+    if (left instanceof Period first
+        && right instanceof Period second
+        && first.isMonths() == second.isMonths()) {
+      return first.amount().compareTo(second.amount());
     }
     if (isText(left) && isText(right)) {
       return Arrays.compare(

@@ -130,6 +130,20 @@ final class Cases {
         .ask(random, () -> grammar.derive("question", 4, random));
   }
 
+  /** Records with times, durations, zones and contents to compare. */
+  static Cases ofTimes(long seed, boolean standard) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Notation notation = standard || random.nextInt(3) == 0 ? Notation.XML : Notation.JSON;
+    Map<String, String> palette =
+        Map.of(
+            "odd", !standard && random.nextInt(4) == 0 ? "dirty" : "clean",
+            "cell", standard ? "standard-cell" : "any-cell");
+    Grammar grammar = new Grammar(List.of("times.grammar"), palette, Map.of());
+    Derivation document = grammar.derive(notation.toString(), random.nextInt(8, 36), random);
+    return new Cases(notation, new Source(grammar, document, text -> text, grammar))
+        .ask(random, () -> grammar.derive(standard ? "standard" : "question", 5, random));
+  }
+
   /** Two lists of records with keys of one of several kinds, and joins of them. */
   static Cases ofJoins(long seed) {
     return ofLists(seed, "query", 0);

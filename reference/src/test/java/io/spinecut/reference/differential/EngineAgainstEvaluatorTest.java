@@ -60,6 +60,11 @@ class EngineAgainstEvaluatorTest {
   }
 
   @Test
+  void timesAndComparedRecordsAgree() {
+    check("times", 200, 0.03, seed -> Cases.ofTimes(seed, false));
+  }
+
+  @Test
   void joinsAgree() {
     check("joins", 850, 0.03, Cases::ofJoins);
   }

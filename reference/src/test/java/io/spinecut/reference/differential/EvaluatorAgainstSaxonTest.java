@@ -71,13 +71,20 @@ class EvaluatorAgainstSaxonTest {
   @Test
   void randomCasesAgree() {
     Tally tally = new Tally();
-    Seeds.forCases(4_000, seed -> check(seed, tally));
+    Seeds.forCases(4_000, seed -> check(Cases.ofTree(seed, EXACT_IN_BINARY), seed, tally));
     tally.conclude("The evaluator against Saxon");
     assertThat(tally.share(EQUAL)).isGreaterThan(0.8);
   }
 
-  private static void check(long seed, Tally tally) {
-    Cases cases = Cases.ofTree(seed, EXACT_IN_BINARY);
+  @Test
+  void timesAndComparedRecordsAgree() {
+    Tally tally = new Tally();
+    Seeds.forCases(1_000, seed -> check(Cases.ofTimes(seed, true), seed, tally));
+    tally.conclude("The evaluator against Saxon, on times");
+    assertThat(tally.share(EQUAL)).isGreaterThan(0.8);
+  }
+
+  private static void check(Cases cases, long seed, Tally tally) {
     Sides sides = Sides.of(cases.document(), cases.notation);
     for (Derivation query : cases.queries) {
       String verdict = sides.verdict(query.toString());

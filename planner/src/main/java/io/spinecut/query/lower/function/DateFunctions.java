@@ -49,12 +49,14 @@ final class DateFunctions {
         "day-of-week",
         (context, atom) ->
             Numeric.of(Dates.local(context, atom).ofFloor("weekday", 7, DateFunctions::weekday)));
-    library.addOfAtoms("format-date", 2, 2, (context, both) -> format(context, both, Unit.DATE));
+    library.addOfAtoms("format-date", 2, 5, (context, both) -> format(context, both, Unit.DATE));
     library.addOfAtoms(
-        "format-dateTime", 2, 2, (context, both) -> format(context, both, Unit.DATE_TIME));
+        "format-dateTime", 2, 5, (context, both) -> format(context, both, Unit.DATE_TIME));
     add(library, "seconds-from-dateTime", DateFunctions::secondsOfMinute);
     add(library, "to-unix-time", (context, atom) -> Numeric.of(Dates.instant(context, atom)));
     add(library, "from-unix-time", DateFunctions::fromUnixTime);
+    DateArithmetic.register(library);
+    TimeZones.register(library);
   }
 
   private static void add(Library library, String name, BiFunction<Context, Atom, Atom> body) {
@@ -109,8 +111,8 @@ final class DateFunctions {
   }
 
   /** Times within one step of the picture share a number, which is printed once for each tile. */
-  private static Atom format(Context context, List<Atom> both, Unit unit) {
-    if (!(both.getLast() instanceof Atom.Textual text
+  private static Atom format(Context context, List<Atom> arguments, Unit unit) {
+    if (!(arguments.get(1) instanceof Atom.Textual text
         && text.text().literal() instanceof String written)) {
       throw Refusal.unsupported("a date's picture has to be written in the query");
     }
@@ -119,14 +121,15 @@ final class DateFunctions {
     }
     DatePicture picture = new DatePicture(written);
     long step = picture.step();
-    Atom date = both.getFirst();
+    Atom date = arguments.getFirst();
     if (step < Dates.DAY && date instanceof Numeric day && day.unit() == Unit.DATE) {
       throw Refusal.type(
           "a date has no time of day to show: leave out [H] [h] [P] [m] [s], or use xs:dateTime");
     }
     boolean needsTime = step < Dates.DAY && unit == Unit.DATE;
+    Atom shown = needsTime ? Dates.cast(context, date, Unit.DATE_TIME) : date;
     Amounts steps =
-        Dates.local(context, needsTime ? Dates.cast(context, date, Unit.DATE_TIME) : date)
+        Dates.local(context, arguments.size() == 2 ? shown : inPlace(context, shown, arguments))
             .ofFloor(
                 "steps of " + step, Dates.LARGEST_SECOND / step, it -> Math.floorDiv(it, step));
     var printed =
@@ -136,6 +139,37 @@ final class DateFunctions {
             row ->
                 row.number(0) instanceof BigDecimal count ? picture.print(count.longValue()) : "");
     return Atom.Textual.of(Text.of(printed)).where(steps.valid());
+  }
+
+  /** The date in the zone that the last of five arguments names. A day is the same everywhere. */
+  private static Atom inPlace(Context context, Atom date, List<Atom> arguments) {
+    if (arguments.size() != 5) {
+      throw new Refusal(
+          "UNKNOWN_FUNCTION",
+          "a date is formatted with 2 arguments or 5, as in (t, '[H]', (), (), 'Europe/Paris')");
+    }
+    if (!isAbsentOr(arguments.get(2), "en(-.*)?") || !isAbsentOr(arguments.get(3), "ISO|AD")) {
+      throw Refusal.unsupported(
+          "the language of a date is () or 'en', and its calendar () or 'ISO'");
+    }
+    Atom place = arguments.getLast();
+    return place.equals(Atoms.ABSENT) || (date instanceof Numeric day && day.unit() == Unit.DATE)
+        ? date
+        : TimeZones.toNamed(context, Dates.moment(context, date), place);
+  }
+
+  private static boolean isAbsentOr(Atom atom, String pattern) {
+    return atom.equals(Atoms.ABSENT)
+        || (atom instanceof Atom.Textual text
+            && text.text().literal() instanceof String written
+            && written.matches(pattern));
+  }
+
+  /** For seconds since 1970: whether they are outside the years 0 to 9999. */
+  static Mask isOutOfRange(Amounts seconds) {
+    return seconds
+        .compare(Relation.LESS, FIRST)
+        .or(seconds.compare(Relation.GREATER_OR_EQUAL, AFTER_LAST));
   }
 
   private static Atom secondsOfMinute(Context context, Atom atom) {
@@ -148,10 +182,7 @@ final class DateFunctions {
   private static Atom fromUnixTime(Context context, Atom atom) {
     Numeric number = Atoms.operand(context, atom);
     Amounts seconds = number.amounts();
-    Mask outside =
-        seconds
-            .compare(Relation.LESS, FIRST)
-            .or(seconds.compare(Relation.GREATER_OR_EQUAL, AFTER_LAST));
+    Mask outside = isOutOfRange(seconds);
     context.check(
         outside.or(number.nan()),
         "NOT_A_DATE",

@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -54,16 +53,14 @@ public final class Library {
           "to sort by a key, use 'for ... order by'",
           "analyze-string",
           "it gives no tree, so go straight on with /*:match, //*:group or //*:group[@nr = 1]",
-          "doc",
-          "a query runs on one document, which is '/'",
           "id",
           "write //*[@id = '...']",
           "namespace-uri",
           "names match as written in the file: write prefix:*",
           "node-name",
           "use name()",
-          "xs:dayTimeDuration",
-          "subtract seconds, as in to-unix-time($b) - to-unix-time($a)",
+          "xs:duration",
+          "write xs:dayTimeDuration or xs:yearMonthDuration",
           "current-date",
           "an answer never changes, so write the date: xs:date('2026-01-31')",
           "current-dateTime",
@@ -241,6 +238,16 @@ public final class Library {
     if (function != null && arity >= function.fewest && arity <= function.most) {
       return function.body;
     }
+    if (StandardFunctions.hasOption(name, arity)) {
+      throw Refusal.unsupported(
+          "the last argument of " + name + " is standard, but isn't supported: leave it out");
+    }
+    if (function == null && StandardFunctions.isLeftOut(name)) {
+      throw Refusal.unsupported(
+          name
+              + " is standard, but isn't supported"
+              + (ADVICE.get(name) instanceof String advice ? ": " + advice : ""));
+    }
     List<String> declared = program.functions().stream().map(FunctionDeclaration::name).toList();
     if (function != null || declared.contains(name)) {
       int written = RandomCallers.writtenArity(program, name, arity);
@@ -254,10 +261,7 @@ public final class Library {
     }
     Stream<String> names = Stream.concat(STANDARD.functions.keySet().stream(), declared.stream());
     String advice =
-        Optional.ofNullable(ADVICE.get(name))
-            .map(text -> ": " + text)
-            .or(() -> Spelling.closest(name, names).map(close -> "; did you mean " + close + "?"))
-            .orElse("");
+        Spelling.closest(name, names).map(close -> "; did you mean " + close + "?").orElse("");
     throw new Refusal("UNKNOWN_FUNCTION", "there is no function " + name + advice);
   }
 

@@ -77,7 +77,7 @@ final class NodeFunctions {
     return Atoms.apply(context, found, (_, atom) -> Textual.of(Atoms.text(atom)));
   }
 
-  private static Text name(Nodes self, boolean local) {
+  static Text name(Nodes self, boolean local) {
     return self.attribute() == null
         ? new Text.Name(local)
         : Text.of(self.isOwnText() ? "" : Text.Name.of(local, self.attribute()));
@@ -95,6 +95,12 @@ final class NodeFunctions {
   }
 
   static Atom serialize(Context context, Nodes self, Declaring declaring) {
+    return serialize(context, self, declaring, "serialize");
+  }
+
+  /** The same for a function of another name, which its errors give. */
+  static Atom serialize(Context context, Nodes self, Declaring declaring, String function) {
+    boolean writes = function.equals("serialize");
     Mask containers = self.attribute() == null ? Mask.of(Labels.CONTAINERS) : Mask.NONE;
     context.check(
         containers.not(), "TYPE_ERROR", "serialize takes an element: use string() on other nodes");
@@ -103,7 +109,10 @@ final class NodeFunctions {
     context.check(
         nested,
         "NESTED_SUBTREES",
-        "this node is inside another that is serialized, and writing each whole is quadratic: use outermost(...)");
+        writes
+            ? "this node is inside another that is serialized, and writing each whole is quadratic: use outermost(...)"
+            : "this node is inside another that %s takes, and reading each whole is quadratic: use outermost(...)"
+                .formatted(function));
     boolean hasXml =
         context.compilation().profile().mayHaveType(Labels.ELEMENTS.toTest(), JsonType.NONE);
     var text =
@@ -118,7 +127,10 @@ final class NodeFunctions {
     context.check(
         Mask.of(tooLong),
         "STRING_TOO_LONG",
-        "serialize gives at most " + Text.MAX_BYTES + " bytes: use export --path for any size");
+        writes
+            ? "serialize gives at most " + Text.MAX_BYTES + " bytes: use export --path for any size"
+            : "%s takes subtrees of at most %d bytes: compare their children"
+                .formatted(function, Text.MAX_BYTES));
     return Textual.of(Text.of(Strings.choose(tooLong, Strings.EMPTY, text)));
   }
 

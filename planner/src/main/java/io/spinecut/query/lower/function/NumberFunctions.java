@@ -80,12 +80,15 @@ public final class NumberFunctions {
     return Atoms.apply(
         context,
         List.of(operand(context, first), operand(context, second)),
-        (there, both) ->
-            arithmetic(
-                there,
-                operator,
-                Atoms.operand(there, both.getFirst()),
-                Atoms.operand(there, both.getLast())));
+        (there, both) -> {
+          List<Numeric> operands =
+              both.stream()
+                  .map(it -> DateArithmetic.applies(it) ? (Numeric) it : Atoms.operand(there, it))
+                  .toList();
+          return operands.stream().anyMatch(DateArithmetic::applies)
+              ? DateArithmetic.apply(there, operator, operands.getFirst(), operands.getLast())
+              : arithmetic(there, operator, operands.getFirst(), operands.getLast());
+        });
   }
 
   /** A node's value is converted on its own row, since a number is far cheaper to carry. */
@@ -93,8 +96,7 @@ public final class NumberFunctions {
     return Singles.anyOne(context, Sequences.convertUntyped(context, atoms, Atoms::operand));
   }
 
-  private static Numeric arithmetic(
-      Context context, Expr.Operator operator, Numeric left, Numeric right) {
+  static Numeric arithmetic(Context context, Expr.Operator operator, Numeric left, Numeric right) {
     Amounts a = left.amounts();
     Amounts b = right.amounts();
     Amounts result =

@@ -14,6 +14,7 @@ import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Coercions;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.DistinctValues;
+import io.spinecut.query.lower.value.Durations;
 import io.spinecut.query.lower.value.Extremes;
 import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.Mapping;
@@ -44,7 +45,8 @@ final class SequenceFunctions {
     library.add(Otherwise.IS_NULL, (context, item) -> Truth.of(Nulls.among(context, item)));
     library.add("count", (context, value) -> Numeric.of(Sequences.count(context, value)));
     library.add("sum", 1, 2, SequenceFunctions::sum);
-    library.add(Library.NUMBERS, SequenceFunctions::numbers);
+    library.add(Library.NUMBERS, SequenceFunctions::addends);
+    library.add("deep-equal", 2, 2, DeepEquality::test);
     library.add("avg", SequenceFunctions::average);
     library.add("median", (context, value) -> quantile(context, value, Quantiles.MEDIAN));
     library.add(
@@ -71,6 +73,21 @@ final class SequenceFunctions {
   /** The items as numbers. A blank value is left out, and any other that isn't a number fails. */
   static Value numbers(Context context, Value value) {
     return numbers(context, Sequences.atomize(context, value), false);
+  }
+
+  /** The same, unless they are all durations of one kind. */
+  private static Value addends(Context context, Value value) {
+    Value atoms = Sequences.atomize(context, value);
+    boolean areDurations =
+        Durations.isDuration(ItemTypes.sample(atoms)) && ItemTypes.byOrder(atoms).size() == 1;
+    return numbers(context, atoms, areDurations);
+  }
+
+  /** A quotient or a quantile, in the unit of the items that it is of. */
+  private static Numeric like(Value items, Amounts amounts, Mask nan) {
+    return ItemTypes.sample(items) instanceof Numeric sample && sample.unit().isDuration()
+        ? Durations.rounded(amounts, sample.unit())
+        : new Numeric(amounts, nan, Atom.Unit.NUMBER);
   }
 
   private static Value numbers(Context context, Value atoms, boolean datesToo) {
@@ -105,14 +122,13 @@ final class SequenceFunctions {
 
   private static Value quantile(Context context, Value value, Brackets.Target target) {
     VersionNumbers.refuseExtremes(context, Sequences.atomize(context, value));
-    Value numbers = numbers(context, value);
+    Value numbers = addends(context, value);
     Mask nan = anyNan(context, numbers);
-    return new Numeric(
-        Quantiles.of(context, numbers, target).where(nan.not()), nan, Atom.Unit.NUMBER);
+    return like(numbers, Quantiles.of(context, numbers, target).where(nan.not()), nan);
   }
 
   private static Value sum(Context context, List<Value> arguments) {
-    Value numbers = numbers(context, arguments.getFirst());
+    Value numbers = addends(context, arguments.getFirst());
     Numeric sum = total(context, numbers, Gathers.SUM);
     return arguments.size() == 1
         ? sum
@@ -123,13 +139,13 @@ final class SequenceFunctions {
   }
 
   private static Value average(Context context, Value value) {
-    Value numbers = numbers(context, value);
+    Value numbers = addends(context, value);
     Numeric sum = total(context, numbers, Gathers.SUM);
     Amounts count = Sequences.count(context, numbers);
-    return new Numeric(
+    return like(
+        numbers,
         Amounts.of(Arithmetic.divide(sum.amounts().operator(), count.operator())),
-        sum.nan(),
-        sum.unit());
+        sum.nan());
   }
 
   /** Items of different types can't be compared, which matters only where both occur. */

@@ -75,7 +75,7 @@ public sealed interface Atom extends Value {
     @Override
     public Numeric via(Route route) {
       Amounts carried = route.backward(Gathers.MAXIMUM, amounts);
-      if (unit != Unit.NUMBER && route.hasJoin() && !carried.isConstant()) {
+      if (unit.isDate() && route.hasJoin() && !carried.isConstant()) {
         // A date with its zone is too long for a join's table to hold cheaply, and is seldom read.
         Mask valid = route.backward(Gathers.MAXIMUM, Dates.instants(amounts, unit)).valid();
         carried = new Amounts(carried.operator(), valid, null);
@@ -85,15 +85,36 @@ public sealed interface Atom extends Value {
 
     @Override
     public String type() {
-      return unit == Unit.NUMBER ? "a number" : "a date";
+      return unit.type();
     }
   }
 
-  /** What a number stands for. {@link Dates} says how it holds a date. */
+  /** What a number stands for. {@link Dates} and {@link Durations} say how it holds those. */
   enum Unit {
     NUMBER,
     DATE,
-    DATE_TIME
+    DATE_TIME,
+    /** An {@code xs:dayTimeDuration}. */
+    SECONDS,
+    /** An {@code xs:yearMonthDuration}. */
+    MONTHS;
+
+    public boolean isDate() {
+      return this == DATE || this == DATE_TIME;
+    }
+
+    public boolean isDuration() {
+      return this == SECONDS || this == MONTHS;
+    }
+
+    public String type() {
+      return switch (this) {
+        case NUMBER -> "a number";
+        case DATE, DATE_TIME -> "a date";
+        case SECONDS -> "a duration of days and time";
+        case MONTHS -> "a duration of months";
+      };
+    }
   }
 
   /**

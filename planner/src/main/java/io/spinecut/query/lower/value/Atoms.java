@@ -143,6 +143,9 @@ public final class Atoms {
         Amounts amounts = Coercions.number(context, text);
         yield new Numeric(amounts, text.present().and(amounts.valid().not()), Unit.NUMBER);
       }
+      case Numeric duration when duration.unit().isDuration() ->
+          throw Refusal.type(
+              "a duration is not a number: divide it by another, such as xs:dayTimeDuration('PT1S')");
       default -> throw Refusal.type("a date is not a number: to-unix-time() gives its seconds");
     };
   }
@@ -175,7 +178,8 @@ public final class Atoms {
         switch (atom.here()) {
           case Textual textual -> textual.text();
           case Truth truth -> Text.choose(truth.value(), Text.of("true"), Text.of("false"));
-          case Numeric number when number.unit() != Unit.NUMBER -> Dates.print(number);
+          case Numeric number when number.unit().isDate() -> Dates.print(number);
+          case Numeric number when number.unit().isDuration() -> Durations.print(number);
           case Numeric(Amounts(_, Mask valid, Constant<BigDecimal> known), Mask nan, _)
               when known != null && valid.isAll() && nan.isNone() ->
               Text.of(known.map("print", Numbers::print));

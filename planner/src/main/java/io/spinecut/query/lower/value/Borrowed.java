@@ -168,7 +168,10 @@ final class Borrowed {
   private static boolean isPlainItem(Value item) {
     return item instanceof Value.Items choices
         ? choices.items().stream().allMatch(Borrowed::isPlainItem)
-        : item instanceof Nodes || (item instanceof Atom atom && !Dates.isDate(atom.here()));
+        : item instanceof Nodes
+            || (item instanceof Atom atom
+                && !Dates.isDate(atom.here())
+                && !Durations.isDuration(atom.here()));
   }
 
   private static Value byNode(Value items) {

@@ -44,7 +44,7 @@ public final class Coercions {
   }
 
   /** The value, failing the query where it is an array or an object. */
-  static Textual scalar(Context context, Textual value) {
+  public static Textual scalar(Context context, Textual value) {
     refuseArrays(context, value);
     refuseObjects(context, value);
     return withoutContainers(value);

@@ -55,6 +55,39 @@ public final class Dates {
     return new Numeric(stamps, Mask.NONE, unit);
   }
 
+  /** A date and time from a date of either kind, or from a text that spells either. */
+  public static Numeric moment(Context context, Atom atom) {
+    return isDate(atom)
+        ? cast(context, atom, Unit.DATE_TIME)
+        : new Numeric(
+            read(context, atom, new DateReading(Kind.STAMP, true, true)),
+            Mask.NONE,
+            Unit.DATE_TIME);
+  }
+
+  public static Mask hasZone(Numeric date) {
+    return zones(date.amounts(), date.unit())
+        .compare(Relation.NOT_EQUAL, Amounts.of(ZonedDate.code(0, false)));
+  }
+
+  /** The stamps of some instants, with a time of day, at offsets in seconds. */
+  public static Amounts withZone(Amounts instants, Amounts offsets) {
+    return withCodes(
+        instants,
+        offsets.ofFloor(
+            "zone of an offset", ZONE_CODES, it -> ZonedDate.code((int) (it / 60), true)));
+  }
+
+  /** The same for the seconds on a clock that is in no zone. */
+  public static Amounts withoutZone(Amounts local) {
+    return withCodes(local, Amounts.of(ZonedDate.code(0, false)));
+  }
+
+  private static Amounts withCodes(Amounts instants, Amounts codes) {
+    BigDecimal shift = BigDecimal.ONE.movePointLeft(ZonedDate.TIME_PLACES + ZonedDate.ZONE_PLACES);
+    return instants.plus(codes.both(Arithmetic::multiply, Amounts.of(shift)));
+  }
+
   /** A date of mail, HTTP or Twitter. */
   public static Numeric parseIetf(Context context, Atom atom) {
     if (!(atom instanceof Textual given)) {
@@ -115,7 +148,7 @@ public final class Dates {
   /** An atom for comparing, sorting or grouping: a date without its zone, or any other as it is. */
   public static Atom comparable(Atom atom) {
     return switch (atom) {
-      case Numeric(Amounts stamps, Mask nan, Unit unit) when unit != Unit.NUMBER ->
+      case Numeric(Amounts stamps, Mask nan, Unit unit) when unit.isDate() ->
           new Numeric(instants(stamps, unit), nan, unit);
       case Remote(Value.Nodes node, Atom there, Atom otherwise) ->
           new Remote(node, comparable(there), comparable(otherwise));
@@ -131,11 +164,17 @@ public final class Dates {
   }
 
   static boolean isDate(Atom atom) {
-    return atom instanceof Numeric number && number.unit() != Unit.NUMBER;
+    return atom instanceof Numeric number && number.unit().isDate();
   }
 
   /** As an instant a date is only its first moment, which is seldom what a comparison means. */
   static void requireSameUnit(Atom left, Atom right) {
+    if ((Durations.isDuration(left) || Durations.isDuration(right))
+        && !left.type().equals(right.type())) {
+      throw Refusal.type(
+          "can't compare %s with %s: write both as durations, such as xs:dayTimeDuration('PT30M')"
+              .formatted(left.type(), right.type()));
+    }
     if (isDate(left) && isDate(right) && ((Numeric) left).unit() != ((Numeric) right).unit()) {
       throw Refusal.type(
           "can't compare a date with a date and time: use xs:date() or xs:dateTime() on one");
@@ -267,7 +306,7 @@ public final class Dates {
     return amounts;
   }
 
-  private static int places(Unit unit) {
+  public static int places(Unit unit) {
     return unit == Unit.DATE ? 0 : ZonedDate.TIME_PLACES;
   }
 

@@ -162,7 +162,10 @@ public final class Fields {
   }
 
   private static Field shown(Context context, Atom atom) {
-    if (atom.here() instanceof Numeric number && number.unit() != Atom.Unit.NUMBER) {
+    if (Durations.isDuration(atom.here())) {
+      return shown(context, Atoms.string(atom));
+    }
+    if (atom.here() instanceof Numeric number && number.unit().isDate()) {
       CellKind kind = number.unit() == Atom.Unit.DATE ? CellKind.DATE : CellKind.DATE_TIME;
       return new Field(
           shown(context, Atoms.string(number)).cases().stream()

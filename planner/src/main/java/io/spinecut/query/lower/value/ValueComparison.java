@@ -118,7 +118,11 @@ final class ValueComparison {
                       any.get(),
                       nodes,
                       (there, value) ->
-                          Dates.beside(there, Coercions.withoutContainers(value), date.unit())),
+                          date.unit().isDuration()
+                              ? Durations.cast(
+                                  there, Coercions.withoutContainers(value), date.unit())
+                              : Dates.beside(
+                                  there, Coercions.withoutContainers(value), date.unit())),
                   others);
           case Truth _ -> withTruths(nodes, others, any);
           default -> {
