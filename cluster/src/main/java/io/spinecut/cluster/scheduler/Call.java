@@ -32,6 +32,7 @@ public final class Call {
   boolean followsALoss;
 
   boolean everHeard;
+  boolean hurried;
 
   private final long boot;
 

@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class Dispatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
+  /** Each takes about 40 µs to build and hand to its connection, so several threads share these. */
+  private static final int MANY_MESSAGES = 64;
+
   final Parcels parcels = new Parcels(this);
   final LongConsumer arrived;
   final PracticeOffers practice;
@@ -150,7 +153,8 @@ public final class Dispatcher implements AutoCloseable {
     } finally {
       lock.unlock();
     }
-    actions.forEach(Runnable::run);
+    (actions.size() < MANY_MESSAGES ? actions.stream() : actions.parallelStream())
+        .forEach(Runnable::run);
     return result;
   }
 
@@ -197,6 +201,14 @@ public final class Dispatcher implements AutoCloseable {
       SentCall sent = sentCalls.get(call);
       if (sent != null) {
         outbox.add(() -> sent.defer(slots));
+      }
+    }
+
+    @Override
+    public void hurry(Call call) {
+      SentCall sent = sentCalls.get(call);
+      if (sent != null) {
+        outbox.add(sent::hurry);
       }
     }
 

@@ -43,9 +43,6 @@ final class Hedging {
    */
   private static final double SHARE_OF_TIME_LEFT = 0.6;
 
-  /** Larger outputs cost more to move and merge twice than a moment's wait is worth. */
-  private static final int SMALL_OUTPUT_BYTES = 16 << 10;
-
   private final HedgePolicy policy;
   private final HedgeBudget budget;
   private final HedgeBudget reliefBudget;
@@ -166,12 +163,22 @@ final class Hedging {
       return false;
     }
     boolean inLine = running > 1 || call.share.worker.busy;
-    if (call.first && call.doneCost > 0 && (call.lags(now) || !(inLine || run.isMerged()))) {
+    boolean costlyToMerge = run.superstep.mergeable() && run.hasLargeOutputs();
+    if (call.first && call.doneCost > 0 && (call.lags(now) || !(inLine || costlyToMerge))) {
       return true;
     }
     // In a backlog, calls seem overdue because their batches wait to be read.
     return (running <= FEW_RUNNING || run.batchNanos == TaskService.BATCH_NANOS)
         && isOverdue(call, now);
+  }
+
+  /** Whether it stands in line for a superstep that most workers have ended. */
+  static boolean needsHurrying(Call call, long now) {
+    return isPastMedian(call, now)
+        && call.first
+        && !call.hurried
+        && call.share.worker.busy
+        && !call.run.job.background;
   }
 
   /**
@@ -193,10 +200,16 @@ final class Hedging {
     boolean aboutToEnd =
         call.doneCost > 0 && work < 2 * handover && now - call.progressNanos < work + handover;
     return run.firstCalls - run.completedFirstCalls <= Math.max(1, run.firstCalls / 4)
-        && run.largestOutputBytes < SMALL_OUTPUT_BYTES
-        && !run.isMerged()
-        && now - call.sentNanos > PATIENCE * median.callNanos()
+        && !run.hasLargeOutputs()
+        && isPastMedian(call, now)
         && !aboutToEnd;
+  }
+
+  /** A call that is less late has often ended unheard, or would end before any help came. */
+  private static boolean isPastMedian(Call call, long now) {
+    long margin = call.run.roundNanos() + call.run.handoverNanos();
+    return call.run.median instanceof SuperstepRun.Median median
+        && now - call.sentNanos > PATIENCE * median.callNanos() + margin;
   }
 
   /**
@@ -253,7 +266,10 @@ final class Hedging {
       if (mayAsk(share, call, now)
           && slot.attempts[copy] == null
           && ((share.costUntilEndOf(slot) + slot.readingCost(copy)) * nanosPerCost < limit
-              || (portion > 0 && share.load / share.pace / share.threads * nanosPerCost < portion))
+              || (portion > 0
+                  && (share.load / share.pace / share.threads + slot.readingCost(copy))
+                          * nanosPerCost
+                      < portion))
           && (best < 0 || slot.isBetter(copy, best))) {
         best = copy;
       }

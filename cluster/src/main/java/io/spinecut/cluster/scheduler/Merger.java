@@ -34,6 +34,7 @@ public interface Merger {
       return batch;
     }
     Result.Builder first = mergeable.getFirst().toBuilder();
+    first.setUnmergedBytes(first.getOutput().size());
     first.setOutput(UnsafeByteOperations.unsafeWrap(merged));
     mergeable.stream().skip(1).forEach(other -> first.addMergedSlots(other.getSlot()));
     return batch.stream()

@@ -12,6 +12,9 @@ public interface Network {
   /** A hint, which may be lost: others have these slots too, so the worker should do them last. */
   void defer(Call call, List<Integer> slots);
 
+  /** A hint, which may be lost: most workers have ended this superstep, so it should go first. */
+  void hurry(Call call);
+
   /** Nothing that the call could still return is needed. */
   void cancel(Call call);
 }

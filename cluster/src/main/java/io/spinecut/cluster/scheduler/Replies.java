@@ -32,7 +32,7 @@ final class Replies {
     TaskResults.Packed packed = batch.getPacked();
     for (int at = 0, from = 0; at < packed.getSlotsCount(); from = packed.getEnds(at++)) {
       ByteString output = packed.getOutputs().substring(from, packed.getEnds(at));
-      add(packed.getSlots(at), output, packed.getNanos(at), outcomes);
+      add(packed.getSlots(at), output, output.size(), packed.getNanos(at), outcomes);
     }
     for (TaskResults.Result result : batch.getResultsList()) {
       if (result.hasFailure()) {
@@ -40,17 +40,20 @@ final class Replies {
       }
       if (result.getParcelBytes() <= result.getOutput().size()) {
         ByteString output = labelled ? Tally.label(result) : result.getOutput();
-        add(result.getSlot(), output, result.getNanos(), outcomes);
+        int unmerged = result.getUnmergedBytes() > 0 ? result.getUnmergedBytes() : output.size();
+        add(result.getSlot(), output, unmerged, result.getNanos(), outcomes);
       }
     }
     return outcomes;
   }
 
-  private void add(int place, ByteString output, long nanos, List<Outcome> outcomes) {
+  private void add(
+      int place, ByteString output, int unmergedBytes, long nanos, List<Outcome> outcomes) {
     Unfinished bundle = bundleAt(place);
     if (bundle.outputs[place - bundle.firstPlace] == null) {
       bundle.outputs[place - bundle.firstPlace] = output;
       bundle.nanos += nanos;
+      bundle.unmergedBytes += unmergedBytes;
       if (++bundle.ended == bundle.outputs.length) {
         unfinished.remove(bundle.index);
         latest = null;
@@ -72,6 +75,7 @@ final class Replies {
     final ByteString[] outputs;
     int ended;
     long nanos;
+    int unmergedBytes;
     private @Nullable Failure failure;
     private int failedPlace = Integer.MAX_VALUE;
 
@@ -96,7 +100,7 @@ final class Replies {
     Outcome outcome() {
       return failure != null
           ? new Outcome.Failed(index, Failures.decode(failure))
-          : new Outcome.Output(index, Bundles.join(outputs), nanos);
+          : new Outcome.Output(index, Bundles.join(outputs), nanos, unmergedBytes);
     }
   }
 }

@@ -39,6 +39,12 @@ public final class Scheduler {
   /** Batches are spaced so that all open calls together send one in this time, 25,000 a second. */
   static final long NANOS_PER_BATCH = 40_000;
 
+  /**
+   * Most calls of a backlog only wait, but every worker of one superstep sends batches. More than
+   * about 5,000 a second would hold up its last results.
+   */
+  private static final long NANOS_PER_WORKER = 200_000;
+
   /** A coordinator with fewer cores asks for fewer batches, in proportion. */
   private static final int CORES_FOR_ALL_BATCHES = 8;
 
@@ -258,7 +264,12 @@ public final class Scheduler {
     for (SuperstepRun run : running) {
       calls += run.open.size();
     }
-    return Math.clamp(calls * nanosPerBatch, TaskService.BATCH_NANOS, LONGEST_BATCH_NANOS);
+    long least =
+        Math.clamp(
+            starting.firstCalls * NANOS_PER_WORKER,
+            TaskService.BATCH_NANOS,
+            TaskService.VOUCHING_BATCH_NANOS);
+    return Math.clamp(calls * nanosPerBatch, least, LONGEST_BATCH_NANOS);
   }
 
   private void fadeDebts(long now) {
@@ -284,7 +295,7 @@ public final class Scheduler {
     share.stats.setResults(share.stats.getResults() + 1);
     if (outcome instanceof Outcome.Output output) {
       run.summaryBytes += slot.inputBytes + output.bytes().length;
-      run.largestOutputBytes = Math.max(run.largestOutputBytes, output.bytes().length / slot.size);
+      run.largestOutputBytes = Math.max(run.largestOutputBytes, output.unmergedBytes() / slot.size);
       share.measure(slot.cost, output.nanos());
     }
     for (int copy = 0; copy < slot.copies.length; copy++) {
@@ -370,6 +381,10 @@ public final class Scheduler {
 
   private void hedge(SuperstepRun run, long now) {
     for (Call call : run.open) {
+      if (Hedging.needsHurrying(call, now)) {
+        call.hurried = true;
+        network.hurry(call);
+      }
       if (call.lateness != Lateness.ON_TIME && !run.result().isDone()) {
         hedge(call, now);
       }

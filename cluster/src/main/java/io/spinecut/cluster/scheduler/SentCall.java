@@ -82,12 +82,20 @@ final class SentCall {
     Deferral.Builder deferral = Deferral.newBuilder().setNumber(name.getNumber());
     slots.forEach(
         slot -> call.run.bundles.places(slot).forEach(deferral.getTasksBuilder()::addSlots));
+    hint(Order.newBuilder().setDeferral(deferral).build());
+  }
+
+  void hurry() {
+    hint(Order.newBuilder().setHurried(name.getNumber()).build());
+  }
+
+  private void hint(Order order) {
     Link way;
     synchronized (this) {
       way = link;
     }
     if (way != null) {
-      way.send(Order.newBuilder().setDeferral(deferral).build());
+      way.send(order);
     }
   }
 

@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,9 @@ final class ServedCall {
   private final Merger merger;
   private final TaskPool pool;
   private final AtomicInteger runningTasks = new AtomicInteger();
+
+  /** The tasks that other workers have too. */
+  private final Set<Integer> deferredSlots = ConcurrentHashMap.newKeySet();
 
   // Written and read under the pool's lock, or by the threads that it has given a task.
   private byte[] shared = {};
@@ -137,7 +142,16 @@ final class ServedCall {
     }
   }
 
+  void hurry() {
+    pool.with(_ -> {
+      if (entry != null) {
+        entry.hurried = true;
+      }
+    });
+  }
+
   void defer(Set<Integer> slots) {
+    deferredSlots.addAll(slots);
     pool.with(_ -> {
       for (int task = 0; entry != null && task < tasks.size(); task++) {
         if (slots.contains(tasks.get(task).getSlot())) {
@@ -146,10 +160,28 @@ final class ServedCall {
       }
     });
     synchronized (this) {
-      if (!ended.isEmpty()) {
+      if (request.getMergeable()
+          && runningTasks.get() > 0
+          && ended.stream().noneMatch(this::isDeferred)) {
+        mergeIsDue = true;
+      } else if (!ended.isEmpty()) {
         send(takeEnded());
       }
     }
+  }
+
+  private boolean isDeferred(Result result) {
+    return deferredSlots.contains(result.getSlot());
+  }
+
+  /** A deferred task may lose to its helper, and would spoil all that it was merged with. */
+  private List<Result> merge(List<Result> results) {
+    Map<Boolean, List<Result>> byDeferral =
+        results.stream().collect(Collectors.partitioningBy(this::isDeferred));
+    List<Result> all =
+        new ArrayList<>(merger.mergeBatch(shared, byDeferral.getOrDefault(false, List.of())));
+    all.addAll(byDeferral.getOrDefault(true, List.of()));
+    return all;
   }
 
   /** Runs a turn on a thread of the pool, and returns how many of its tasks it got to. */
@@ -171,7 +203,7 @@ final class ServedCall {
     }
     List<Result> due = add(results, turn.entry().isUrgent());
     if (!due.isEmpty() && request.getMergeable() && !over.isDone()) {
-      due = merger.mergeBatch(shared, due);
+      due = merge(due);
     }
     clock.change(times, TimingLog.Activity.RUNNING);
     times.release();

@@ -74,6 +74,7 @@ final class Session implements StreamObserver<Order> {
     switch (order.getKindCase()) {
       case REQUEST -> accept.accept(this, order.getRequest());
       case CANCELLED -> call(order.getCancelled()).ifPresent(ServedCall::cancel);
+      case HURRIED -> call(order.getHurried()).ifPresent(ServedCall::hurry);
       case DEFERRAL ->
           call(order.getDeferral().getNumber())
               .ifPresent(

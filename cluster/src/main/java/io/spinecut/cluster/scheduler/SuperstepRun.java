@@ -35,6 +35,8 @@ public final class SuperstepRun {
   /** What it takes to reach a helper, have it prepare the plan, and hear back. */
   private static final long HANDOVER_NANOS = 3_000_000;
 
+  private static final int LARGE_OUTPUT_BYTES = 16 << 10;
+
   /** The times of the median first call. That of its tasks leaves out the wait for a thread. */
   record Median(long callNanos, double taskNanosPerCost) {
     static Median of(Call call, long now) {
@@ -114,9 +116,9 @@ public final class SuperstepRun {
     return HANDED_OVER;
   }
 
-  /** Whether workers merge outputs. One task that is done elsewhere then spoils many. */
-  boolean isMerged() {
-    return superstep.mergeable() && largestOutputBytes >= Merger.SMALLEST_OUTPUT_BYTES;
+  /** Such cost more to move twice, or to take unmerged, than a moment's wait is worth. */
+  boolean hasLargeOutputs() {
+    return largestOutputBytes >= LARGE_OUTPUT_BYTES;
   }
 
   /** Whether its tasks read other workers' rows, and no chunk. */
@@ -124,9 +126,13 @@ public final class SuperstepRun {
     return job.locations().upload().isEmpty();
   }
 
-  /** The more calls there are, the longer the coordinator takes to get round to each. */
   long handoverNanos() {
-    return HANDOVER_NANOS + firstCalls * Scheduler.NANOS_PER_BATCH;
+    return HANDOVER_NANOS + roundNanos();
+  }
+
+  /** How long the coordinator takes over one message for each call. */
+  long roundNanos() {
+    return firstCalls * Scheduler.NANOS_PER_BATCH;
   }
 
   /** Whether the end of a call is worth a look at the others, ahead of the next tick. */
@@ -152,7 +158,8 @@ public final class SuperstepRun {
   /** Calls that report less often, or have long been in line, are looked at less often. */
   boolean isDueForJudging(long now) {
     long byAge = Math.min((now - startNanos) / 100, 2 * TaskService.BATCH_NANOS);
-    return now - judgedNanos >= Math.max(byAge, (batchNanos - TaskService.BATCH_NANOS) / 4);
+    return now - judgedNanos
+        >= Math.max(byAge, (batchNanos - TaskService.VOUCHING_BATCH_NANOS) / 4);
   }
 
   /**

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * passes together, counts as having started later in proportion. So short ones overtake it, and yet
  * its turn always comes. A new call runs one task at once, to learn what its tasks cost. A call
  * with next to nothing left goes first, and then the light ones, which together delay the others
- * little.
+ * little. Next come those that most other workers have ended, since workers judge a call by their
+ * own clocks and may disagree.
  *
  * <p>None of that may starve a call. Once others have passed the oldest for a second, it gets a
  * fifth of the worker, whoever its user is.
@@ -34,6 +35,7 @@ final class TaskQueue<C> {
   private static final long LITTLE_WORK_NANOS = 5_000_000;
   private static final long LIGHT_WORK_NANOS = 30_000_000;
   private static final long LIGHT_LEAD_NANOS = 60_000_000_000L;
+  private static final long HURRIED_LEAD_NANOS = 40_000_000_000L;
   private static final long DEFERRAL_NANOS = 200_000_000;
 
   /** A query keeps its place in line while it needs no more than this of a worker. */
@@ -82,6 +84,9 @@ final class TaskQueue<C> {
 
     /** What its query's earlier supersteps took of a worker. */
     long earlierNanos;
+
+    /** Most other workers have ended its superstep. */
+    boolean hurried;
 
     private final Usage user;
     private final int tasks;
@@ -517,6 +522,9 @@ final class TaskQueue<C> {
     if (each * (entry.tasks - entry.ended) <= LITTLE_WORK_NANOS) {
       return Double.NEGATIVE_INFINITY;
     }
-    return entry.isLight(threads) ? rank - LIGHT_LEAD_NANOS : rank;
+    if (entry.isLight(threads)) {
+      return rank - LIGHT_LEAD_NANOS;
+    }
+    return entry.hurried ? rank - HURRIED_LEAD_NANOS : rank;
   }
 }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,83 @@ class HedgePolicyTest {
     for (double load : new double[] {0.2, 0.5, 0.8}) {
       System.out.printf("mixed costs at a load of %.1f: %s%n", load, mixedCosts(load));
     }
+  }
+
+  /**
+   * Four queries a second on machines like those of journal/late-workers.md: of uneven speed, with
+   * slow spells and pauses, and with a cost for each message and each call.
+   */
+  private static SimulatedCluster unevenMachines(
+      long seed, int workers, int queries, boolean groups) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, workers, 1, OURS);
+    cluster.groups = groups;
+    cluster.delayNanos = 2 * MILLIS;
+    cluster.messageNanos = 40_000;
+    cluster.preparingNanos = 1_500_000;
+    Random random = new Random(seed);
+    List<Document> forms =
+        DoubleStream.generate(() -> 20 * MILLIS * Math.exp(0.9 * random.nextGaussian()))
+            .limit(Math.min(queries, 50))
+            .mapToObj(share -> cluster.dealtDocument(32 * workers, (long) share / 32))
+            .toList();
+    long end = 0;
+    for (int i = 0; i < queries; i++) {
+      end += (long) (random.nextExponential() * 250 * MILLIS);
+      cluster.submit(end, forms.get(random.nextInt(forms.size())), 1);
+    }
+    cluster.heartbeatsUntil(end + 1_000 * MILLIS);
+    for (SimulatedCluster.Worker worker : cluster.workers.values()) {
+      double usual = Math.exp(0.2 * random.nextGaussian());
+      for (long at = 0; at < end; at += (long) (random.nextExponential() * 200 * MILLIS)) {
+        double spell = Math.exp(0.2 * random.nextGaussian()) * (random.nextInt(10) == 0 ? 3 : 1);
+        cluster.at(at, () -> worker.slowness = usual * spell);
+      }
+      for (long at = 0; at < end; at += (long) (random.nextExponential() * 2_000 * MILLIS)) {
+        long until = at + random.nextLong(60 * MILLIS);
+        cluster.at(at, () -> worker.pausedUntil = until);
+      }
+    }
+    return cluster;
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "spinecut.compare", matches = "true")
+  void printUnevenMachines() {
+    for (int workers : new int[] {30, 240}) {
+      for (boolean groups : new boolean[] {false, true}) {
+        SimulatedCluster cluster = unevenMachines(3, workers, workers > 30 ? 300 : 1_200, groups);
+        Waits waits = play(cluster);
+        System.out.printf(
+            "%d workers, groups %s: %s, %.1f%% of tasks sent twice, %d messages a query%n",
+            workers,
+            groups,
+            waits,
+            100 * shareSentTwice(cluster),
+            cluster.messages / cluster.queries.size());
+      }
+    }
+  }
+
+  private static double shareSentTwice(SimulatedCluster cluster) {
+    return cluster.queries.stream()
+            .flatMap(query -> query.runs.stream())
+            .mapToDouble(run -> run.hedged + run.relieved)
+            .sum()
+        / cluster.firstAttempts;
+  }
+
+  @Test
+  void smallGroupsWaitForLateWorkersNoLongerThanTotalsDo() {
+    Waits groups = play(unevenMachines(7, 30, 150, true));
+    assertThat(groups.p50()).isLessThan(1.05 * play(unevenMachines(7, 30, 150, false)).p50());
+  }
+
+  @Test
+  void manyWorkersDoNotBuryTheirCoordinatorInMessages() {
+    SimulatedCluster cluster = unevenMachines(7, 240, 20, false);
+    var _ = play(cluster);
+    assertThat(shareSentTwice(cluster)).isLessThan(0.08);
+    assertThat(cluster.messages).isLessThan(5 * 240 * 20);
   }
 
   private static Waits play(SimulatedCluster cluster) {

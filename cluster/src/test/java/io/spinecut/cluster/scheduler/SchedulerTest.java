@@ -52,6 +52,26 @@ class SchedulerTest {
     }
   }
 
+  /** Nobody else has the slow worker's chunks, so no helper can hide its place in line. */
+  @Test
+  void aCallThatMostWorkersHaveEndedPassesTheLineOnTheRest() {
+    SimulatedQuery backlog = cluster.submit(0, withOneCopy(1, 40, 5 * MILLIS), 1);
+    SimulatedQuery query = cluster.submit(MILLIS, withOneCopy(8, 20, 2 * MILLIS), 1);
+    cluster.runToEnd();
+    assertThat(query.ended).isLessThan(backlog.ended);
+    assertThat(query.waitMillis()).isLessThan(120);
+  }
+
+  private static Document withOneCopy(int workers, int chunksEach, long taskNanos) {
+    long[] costs = new long[workers * chunksEach];
+    Arrays.fill(costs, taskNanos);
+    return new Document(
+        IntStream.range(0, costs.length)
+            .mapToObj(chunk -> List.of(new Locations.Holder("w" + chunk % workers, 1)))
+            .toList(),
+        costs);
+  }
+
   @Test
   void manyOpenCallsSendFewerBatchesAndOnlyAPausedWorkerIsHedged() {
     SimulatedCluster large = new SimulatedCluster(1, 1_000, 1, HedgePolicy.DEFAULT);
@@ -60,7 +80,7 @@ class SchedulerTest {
     SimulatedQuery first = large.submit(0, huge, 1);
     SimulatedQuery second = large.submit(MILLIS, huge, 1);
     large.runToEnd();
-    assertThat(first.runs.getFirst().batchNanos).isEqualTo(40 * MILLIS);
+    assertThat(first.runs.getFirst().batchNanos).isEqualTo(60 * MILLIS);
     assertThat(second.runs.getFirst().batchNanos).isGreaterThan(75 * MILLIS);
     assertThat(first.runs.getFirst().hedged).isBetween(1, 160);
     assertThat(second.waitMillis()).isLessThan(400);
@@ -614,6 +634,9 @@ class SchedulerTest {
 
       @Override
       public void defer(Call call, List<Integer> slots) {}
+
+      @Override
+      public void hurry(Call call) {}
 
       @Override
       public void cancel(Call call) {}

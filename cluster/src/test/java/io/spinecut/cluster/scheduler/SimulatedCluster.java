@@ -46,6 +46,17 @@ final class SimulatedCluster implements Network {
   /** Added to each message's time. */
   long delayNanos;
 
+  /** What each message takes of the coordinator, which handles one at a time. */
+  long messageNanos;
+
+  /** What a call's first task takes more than the others, to prepare the plan. */
+  long preparingNanos;
+
+  /** Whether supersteps are mergeable, and their outputs of a kilobyte. No worker merges them. */
+  boolean groups;
+
+  long messages;
+
   /** Results that reached the scheduler after another copy's, or twice. */
   int surplusResults;
 
@@ -61,6 +72,7 @@ final class SimulatedCluster implements Network {
   private final Set<Attempt> delivered = new HashSet<>();
   private long order;
   private long coordinatorPausedUntil;
+  private long coordinatorFreeNanos;
   private boolean ticking;
 
   SimulatedCluster(long seed, int workerCount, int threads, HedgePolicy policy) {
@@ -120,6 +132,25 @@ final class SimulatedCluster implements Network {
       costs[chunk] = (long) (taskNanos * (0.5 + random.nextDouble()));
     }
     return new Document(holders, costs);
+  }
+
+  /** The same, dealt as an upload is: each worker has 24 groups of chunks, and prefers 8. */
+  Document dealtDocument(int chunks, long taskNanos) {
+    List<List<Locations.Holder>> dealt = new ArrayList<>();
+    List<Worker> all = new ArrayList<>(workers.values());
+    for (int round = 0; round < 8; round++) {
+      Collections.shuffle(all, random);
+      for (int seat = 0; seat < all.size(); seat++) {
+        dealt.add(
+            IntStream.range(seat, seat + 3)
+                .mapToObj(at -> all.get(at % all.size()))
+                .map(worker -> new Locations.Holder(worker.id, worker.threads))
+                .toList());
+      }
+    }
+    return new Document(
+        IntStream.range(0, chunks).mapToObj(chunk -> dealt.get(chunk % dealt.size())).toList(),
+        document(chunks, taskNanos).costs());
   }
 
   /** A chunk's cost is its time in nanoseconds on a worker of ordinary speed. */
@@ -203,7 +234,8 @@ final class SimulatedCluster implements Network {
               .toList();
       SuperstepRun run =
           scheduler.start(
-              scheduler.assign(job, new Superstep(2 * runs.size() + 1, new byte[0], tasks)));
+              scheduler.assign(
+                  job, new Superstep(2 * runs.size() + 1, new byte[0], tasks, groups)));
       runs.add(run);
       onSuperstep.accept(run);
       var _ =
@@ -243,6 +275,13 @@ final class SimulatedCluster implements Network {
     }
   }
 
+  /** When the coordinator has handled one more message. */
+  private long handled() {
+    messages++;
+    coordinatorFreeNanos = Math.max(coordinatorFreeNanos, now) + messageNanos;
+    return coordinatorFreeNanos;
+  }
+
   private long latency() {
     return delayNanos + MILLIS / 10 + random.nextLong(MILLIS / 5);
   }
@@ -271,6 +310,14 @@ final class SimulatedCluster implements Network {
     Served serving = java.util.Objects.requireNonNull(served.get(call));
     if (random.nextDouble() >= lostDeferrals) {
       serving.toWorker(() -> serving.defer(slots));
+    }
+  }
+
+  @Override
+  public void hurry(Call call) {
+    Served serving = java.util.Objects.requireNonNull(served.get(call));
+    if (random.nextDouble() >= lostDeferrals) {
+      serving.toWorker(serving::hurry);
     }
   }
 
@@ -314,13 +361,14 @@ final class SimulatedCluster implements Network {
     }
 
     void toWorker(Runnable action) {
-      outbound = Math.max(outbound, Math.max(now, worker.cutUntil) + latency());
+      outbound = Math.max(outbound, Math.max(handled(), worker.cutUntil) + latency());
       at(outbound, () -> worker.whenAwake(action));
     }
 
     void toCoordinator(Runnable action) {
       inbound = Math.max(inbound, Math.max(now, worker.cutUntil) + latency());
-      at(inbound, () -> onCoordinator(action));
+      Runnable read = () -> onCoordinator(action);
+      at(inbound, messageNanos == 0 ? read : () -> at(handled(), read));
     }
 
     void sendBatch() {
@@ -356,6 +404,13 @@ final class SimulatedCluster implements Network {
         if (!batch.isEmpty()) {
           sendBatch();
         }
+      }
+    }
+
+    void hurry() {
+      if (entry != null && !over) {
+        entry.hurried = true;
+        worker.startTasks();
       }
     }
 
@@ -504,6 +559,7 @@ final class SimulatedCluster implements Network {
       private void startTask(long wait) {
         long cost = serving.call.job().locations().cost(serving.tasks[turn.task() + done]);
         long work = (long) (cost * slowness * (0.9 + 0.2 * random.nextDouble()));
+        work += turn.task() + done == 0 ? preparingNanos : 0;
         busyNanos += work;
         taskNanos = work + wait;
         endAt(now + taskNanos);
@@ -555,14 +611,14 @@ final class SimulatedCluster implements Network {
       if (!serving.over) {
         Call call = serving.call;
         boolean corrupt = corruptChunks.contains(slot);
+        byte[] output = output(call.job().queryId(), call.superstep().number(), slot);
         serving.batch.add(
             corrupt
                 ? new Outcome.Failed(
                     slot,
                     new SpinecutException(
                         SpinecutException.Kind.CORRUPT, "CORRUPT", "bad checksum"))
-                : new Outcome.Output(
-                    slot, output(call.job().queryId(), call.superstep().number(), slot), nanos));
+                : new Outcome.Output(slot, groups ? Arrays.copyOf(output, 1024) : output, nanos));
         if (++serving.ended == serving.tasks.length) {
           serving.finish();
         }

@@ -38,14 +38,36 @@ class TaskServiceTest {
 
     static Caller of(Channel worker, String upload, boolean background)
         throws StatusException, InterruptedException {
-      Order.Builder order = Order.newBuilder();
-      order.getRequestBuilder().setBackground(background);
+      return of(worker, TaskRequest.newBuilder().setUpload(upload).setBackground(background));
+    }
+
+    static Caller of(Channel worker, TaskRequest.Builder request)
+        throws StatusException, InterruptedException {
       for (int slot = 0; slot < TASKS; slot++) {
-        order.getRequestBuilder().setUpload(upload).addTasksBuilder().setSlot(slot);
+        request.addTasksBuilder().setSlot(slot);
       }
       Caller caller = new Caller(TasksGrpc.newBlockingV2Stub(worker).serve());
-      caller.stream.write(order.build());
+      caller.stream.write(Order.newBuilder().setRequest(request).build());
       return caller;
+    }
+
+    /** Returns once the worker has the deferral. No task may end meanwhile. */
+    void defer(Integer... slots) throws StatusException, InterruptedException {
+      var deferral = Deferral.newBuilder();
+      deferral.getTasksBuilder().addAllSlots(List.of(slots));
+      stream.write(Order.newBuilder().setDeferral(deferral).build());
+      // Orders are taken in turn, so an answer to the next shows that it has come.
+      var large = TaskRequest.Rest.newBuilder().setSharedBytes(1);
+      var request = TaskRequest.newBuilder().setNumber(1).setRest(large);
+      stream.write(Order.newBuilder().setRequest(request).build());
+      while (!next().getWantsRest()) {
+        Thread.onSpinWait();
+      }
+      stream.write(Order.newBuilder().setCancelled(1).build());
+      // The cancelled call's last batch could otherwise be taken for that of the first.
+      while (!next().getLast()) {
+        Thread.onSpinWait();
+      }
     }
 
     TaskResults next() throws StatusException, InterruptedException {
@@ -72,21 +94,7 @@ class TaskServiceTest {
         Channels channels = new Channels(TestIdentity.NODE)) {
       Caller batches = Caller.of(channels.get(server.address()), "upload");
       assertThat(batches.next().getResultsCount()).isZero();
-      var deferral = Deferral.newBuilder();
-      deferral.getTasksBuilder().addSlots(10).addSlots(60);
-      batches.stream.write(Order.newBuilder().setDeferral(deferral).build());
-      // Orders are taken in turn, so an answer to the next shows that it has come.
-      var large = TaskRequest.Rest.newBuilder().setSharedBytes(1);
-      var next = TaskRequest.newBuilder().setNumber(1).setRest(large);
-      batches.stream.write(Order.newBuilder().setRequest(next).build());
-      while (!batches.next().getWantsRest()) {
-        Thread.onSpinWait();
-      }
-      batches.stream.write(Order.newBuilder().setCancelled(1).build());
-      // The cancelled call's last batch could otherwise be taken for that of the first.
-      while (!batches.next().getLast()) {
-        Thread.onSpinWait();
-      }
+      batches.defer(10, 60);
       allowed.release(TASKS - 2);
       List<Integer> slots = new ArrayList<>();
       while (slots.size() < TASKS - 2) {
@@ -95,6 +103,35 @@ class TaskServiceTest {
       assertThat(slots).doesNotContain(10, 60);
       deferred.release(2);
       assertThat(batches.results()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aTaskThatIsDeferredWhileItRunsIsMergedWithNoOther() throws Exception {
+    CompletableFuture<Boolean> running = new CompletableFuture<>();
+    CompletableFuture<Boolean> deferred = new CompletableFuture<>();
+    TaskService.Engine engine =
+        (_, _, _, _) -> {
+          running.complete(true);
+          var _ = deferred.join();
+          return new byte[Merger.SMALLEST_OUTPUT_BYTES];
+        };
+    Merger merger = (_, outputs) -> outputs.getFirst();
+    try (TaskService service = new TaskService(engine, merger, () -> {}, 1, new RightOfWay());
+        RpcServer server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(service));
+        Channels channels = new Channels(TestIdentity.NODE)) {
+      Caller caller =
+          Caller.of(channels.get(server.address()), TaskRequest.newBuilder().setMergeable(true));
+      var _ = running.join();
+      caller.defer(0);
+      deferred.complete(true);
+      List<TaskResults.Result> results = new ArrayList<>();
+      while (results.size() < TASKS) {
+        results.addAll(caller.next().getResultsList());
+      }
+      assertThat(results.stream().filter(result -> result.getSlot() == 0))
+          .singleElement()
+          .matches(result -> !result.getOutput().isEmpty() && result.getMergedSlotsCount() == 0);
     }
   }
 
