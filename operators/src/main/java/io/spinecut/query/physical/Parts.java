@@ -70,7 +70,9 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
     private void findOwners() {
       ownerOf = new int[size];
       for (int row = 0; starts[row] < size; row++) {
-        Arrays.fill(ownerOf, starts[row], starts[row + 1], row);
+        if (starts[row] < starts[row + 1]) {
+          Arrays.fill(ownerOf, starts[row], starts[row + 1], row);
+        }
       }
     }
 

@@ -1,5 +1,6 @@
 package io.spinecut.query.projection;
 
+import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +44,7 @@ final class JoinLoops {
       if (!every
           && (isLookup(source) || linked(Relations.withOneConditionEach(clauses), lets) != null)) {
         Expr one = new Expr.NumberLiteral(at, BigDecimal.ONE);
-        return Paths.call("exists", flwor(new Expr.Flwor(at, clauses, one), lets));
+        return Paths.call("exists", asMatches(flwor(new Expr.Flwor(at, clauses, one), lets)));
       }
       return new Expr.Quantified(
           at, every, name, asLookups(source, lets), asLookups(test, after(loop, lets)));
@@ -55,8 +57,8 @@ final class JoinLoops {
     }
     if (Exprs.withoutLastPredicate(expr) instanceof Exprs.Filtered(Expr base, Expr first)
         && first instanceof Expr.NumberLiteral
-        && isLookup(base)) {
-      // It means another thing if a key has several rows, and then neither is covered.
+        && isLookup(base)
+        && haveOneParent(base)) {
       return new Expr.Filter(expr.position(), asLookups(base, lets), first);
     }
     if (Relations.startsAtRoot(expr)) {
@@ -98,6 +100,15 @@ final class JoinLoops {
     return Paths.from(rows, Paths.steps(value));
   }
 
+  /** Whether they are children of the root element, or items of the top-level array. */
+  private static boolean haveOneParent(Expr rows) {
+    return Paths.steps(rows) instanceof List<Expr> steps
+        && steps.size() == 3
+        && steps.stream()
+            .skip(1)
+            .allMatch(it -> it instanceof Expr.Step step && step.axis() == Axis.CHILD);
+  }
+
   private static boolean isLookup(Expr expr) {
     return Relations.scan(expr) instanceof Scan scan && Relations.lookup(scan) != null;
   }
@@ -119,7 +130,32 @@ final class JoinLoops {
         : Exprs.map(expr, it -> replacing(it, at, name, value));
   }
 
-  private static Expr flwor(Expr.Flwor flwor, Map<String, Expr> outer) {
+  /** The rows that pass the conditions of one loop, or else the same loops. */
+  private static Expr asMatches(Expr.Flwor flwor) {
+    List<Clause> clauses = Relations.withOneConditionEach(flwor.clauses());
+    if (!(clauses.getFirst() instanceof Clause.For(int at, String row, _, Expr source))) {
+      return flwor;
+    }
+    Expr rows = source;
+    for (Clause clause : clauses.subList(1, clauses.size())) {
+      if (!(clause instanceof Clause.Where(_, Expr test)
+          && Paths.fromRow(test, Map.of(row, new Expr.ContextItem(at))) instanceof Expr filter)) {
+        return flwor;
+      }
+      rows = filtered(rows, filter);
+    }
+    return rows;
+  }
+
+  private static Expr.Flwor flwor(Expr.Flwor flwor, Map<String, Expr> outer) {
+    if (flwor.result() instanceof Expr.Flwor inner
+        && inner.clauses().getFirst() instanceof Clause.For loop
+        && Relations.scan(loop.source()) != null
+        && Stream.concat(flwor.clauses().stream(), inner.clauses().stream())
+            .noneMatch(it -> it instanceof Clause.GroupBy || it instanceof Clause.OrderBy)) {
+      List<Clause> both = Paths.both(flwor.clauses(), inner.clauses());
+      return flwor(new Expr.Flwor(flwor.position(), both, inner.result()), outer);
+    }
     List<Clause> clauses = flwor.clauses();
     List<Clause> done = new ArrayList<>();
     Map<String, Expr> lets = outer;

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Where those are used together with the row, the path becomes a {@link LocalJoin}.
  */
 final class Joins {
+  /** No query can write this variable. */
+  private static final String OWNER = "row that is matched";
+
   private final ProjectionRewrite rewrite;
   private final Coverage coverage;
   private final Routes routes;
@@ -204,18 +207,51 @@ final class Joins {
       return null;
     }
     rewrite.check(onPairs, part, scope);
-    Expr matches = onPairs.isEmpty() && !paired.contains(expr) ? path : locallyJoined(path, part);
-    for (Expr test : onPairs) {
+    List<Expr> back = steppingBack(onPairs, lookup.value(), part, scope);
+    Expr start = back == null ? path : Paths.joined(Paths.filtered(Paths.steps(path), back));
+    boolean isPlain = (onPairs.isEmpty() || back != null) && !paired.contains(expr);
+    Expr matches = isPlain ? start : locallyJoined(start, part);
+    for (Expr test : back == null ? onPairs : List.<Expr>of()) {
       matches = new Expr.Filter(test.position(), matches, test);
     }
     Expr filtered = matches;
     rewrite.replace(expr, () -> filtered);
     Shape shape = part.isUnique() ? rewrite.rowsOf(part).one() : rewrite.rowsOf(part);
     coverage.noteKeyed(shape);
-    if (onPairs.isEmpty() && !paired.contains(expr)) {
+    if (isPlain) {
       ofMatches.add(shape);
     }
     return shape;
+  }
+
+  /**
+   * Where no other row has the key of the one in hand, its matches can step back to it, and need no
+   * pairs. Null unless that is so, and the conditions on them use only that row.
+   */
+  private @Nullable List<Expr> steppingBack(List<Expr> tests, Expr value, Part part, Scope scope) {
+    String row = Exprs.variables(value).stream().findFirst().orElse("");
+    if (tests.isEmpty()
+        || part.isUnique()
+        || !(scope.variables().get(row) instanceof Shape shape
+            && shape.part() instanceof Part own
+            && own.isUnique())
+        || !tests.stream().flatMap(it -> Exprs.variables(it).stream()).allMatch(row::equals)
+        || tests.stream().anyMatch(it -> !Inlining.boundIn(it).isEmpty())) {
+      return null;
+    }
+    Expr back = locallyJoined(Paths.joined(routes.toMatches(part, own, List.of())), own);
+    List<Clause> binding = List.of(new Clause.Let(value.position(), OWNER, back));
+    tests.forEach(it -> rename(it, row));
+    return tests.stream()
+        .map(it -> Paths.call("boolean", new Expr.Flwor(it.position(), binding, it)))
+        .toList();
+  }
+
+  private void rename(Expr expr, String row) {
+    if (expr instanceof Expr.Variable(int at, String name) && name.equals(row)) {
+      rewrite.replace(expr, () -> new Expr.Variable(at, OWNER));
+    }
+    Exprs.operands(expr).forEach(it -> rename(it, row));
   }
 
   /** Any other equality with a path from the root would need an exchange on the projection too. */

@@ -17,46 +17,86 @@ import org.jspecify.annotations.Nullable;
  * The values of some nodes, by their positions in the document. Joining two takes constant time,
  * and they are sorted when they are first read.
  */
-public final class ByPosition<V> {
-  private static final int BYTES_PER_ENTRY = 64;
+public sealed interface ByPosition<V> {
+  /** About what one takes of the heap. */
+  int BYTES_PER_ENTRY = 64;
 
-  /** A node's value. */
-  record Entry<V>(long position, V value) {}
+  /** How many values it has. */
+  long size();
 
-  private final @Nullable ByPosition<V> left;
-  private final @Nullable ByPosition<V> right;
-  private final long size;
-  private volatile @Nullable List<Entry<V>> sorted;
-
-  /** The positions ascend. */
-  ByPosition(List<Entry<V>> entries) {
-    left = null;
-    right = null;
-    size = entries.size();
-    sorted = entries;
+  /** One node's value. */
+  record Entry<V>(long position, V value) implements ByPosition<V> {
+    @Override
+    public long size() {
+      return 1;
+    }
   }
 
-  private ByPosition(ByPosition<V> left, ByPosition<V> right) {
-    this.left = left;
-    this.right = right;
-    size = left.size + right.size;
+  /** The positions ascend. */
+  record Sorted<V>(List<Entry<V>> entries) implements ByPosition<V> {
+    @Override
+    public long size() {
+      return entries.size();
+    }
+  }
+
+  /** The values of two others. */
+  final class Both<V> implements ByPosition<V> {
+    private final ByPosition<V> left;
+    private final ByPosition<V> right;
+    private final long size;
+    private volatile @Nullable List<Entry<V>> sorted;
+
+    private Both(ByPosition<V> left, ByPosition<V> right) {
+      this.left = left;
+      this.right = right;
+      size = left.size() + right.size();
+    }
+
+    @Override
+    public long size() {
+      return size;
+    }
+
+    private List<Entry<V>> leaves() {
+      Heap.expect(BYTES_PER_ENTRY * size);
+      List<Entry<V>> entries = new ArrayList<>(Math.toIntExact(size));
+      Deque<ByPosition<V>> pending = new ArrayDeque<>(2);
+      for (ByPosition<V> next = this; next != null; next = pending.poll()) {
+        switch (next) {
+          case Entry<V> entry -> entries.add(entry);
+          case Sorted<V> all -> entries.addAll(all.entries);
+          case Both<V> both -> {
+            pending.push(both.left);
+            pending.push(both.right);
+          }
+        }
+      }
+      return entries;
+    }
   }
 
   /** Where a node has several values, it has their total. */
-  public record Union<V>(Combiner<V> values) implements Combiner<ByPosition<V>> {
+  record Union<V>(Combiner<V> values) implements Combiner<ByPosition<V>> {
     @Override
     public ByPosition<V> combine(ByPosition<V> left, ByPosition<V> right) {
-      return new ByPosition<>(left, right);
+      return new Both<>(left, right);
     }
 
     /** One for each node, in document order. */
     List<Entry<V>> entries(ByPosition<V> all) {
-      List<Entry<V>> known = all.sorted;
-      if (known == null) {
-        known = merged(all.leaves());
-        all.sorted = known;
-      }
-      return known;
+      return switch (all) {
+        case Entry<V> entry -> List.of(entry);
+        case Sorted<V> sorted -> sorted.entries;
+        case Both<V> both -> {
+          List<Entry<V>> known = both.sorted;
+          if (known == null) {
+            known = merged(both.leaves());
+            both.sorted = known;
+          }
+          yield known;
+        }
+      };
     }
 
     private List<Entry<V>> merged(List<Entry<V>> entries) {
@@ -77,7 +117,7 @@ public final class ByPosition<V> {
 
     @Override
     public ByPosition<V> detach(ByPosition<V> all) {
-      return new ByPosition<>(
+      return new Sorted<>(
           entries(all).stream()
               .map(it -> new Entry<>(it.position, values.detach(it.value)))
               .toList());
@@ -90,7 +130,7 @@ public final class ByPosition<V> {
 
     @Override
     public long growth(ByPosition<V> all) {
-      return BYTES_PER_ENTRY * all.size;
+      return BYTES_PER_ENTRY * all.size();
     }
 
     @Override
@@ -114,22 +154,7 @@ public final class ByPosition<V> {
       for (int left = Wire.readInt(in); left > 0; left--) {
         entries.add(new Entry<>(Wire.readLong(in), values.read(in)));
       }
-      return new ByPosition<>(entries);
+      return new Sorted<>(entries);
     }
-  }
-
-  private List<Entry<V>> leaves() {
-    Heap.expect(BYTES_PER_ENTRY * size);
-    List<Entry<V>> entries = new ArrayList<>(Math.toIntExact(size));
-    Deque<ByPosition<V>> pending = new ArrayDeque<>();
-    for (ByPosition<V> next = this; next != null; next = pending.poll()) {
-      if (next.sorted instanceof List<Entry<V>> own) {
-        own.forEach(entries::add);
-      } else if (next.left != null && next.right != null) {
-        pending.push(next.right);
-        pending.push(next.left);
-      }
-    }
-    return entries;
   }
 }

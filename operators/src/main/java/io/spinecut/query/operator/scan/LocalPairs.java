@@ -1,8 +1,13 @@
 package io.spinecut.query.operator.scan;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Narrow;
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.NumberCombiner;
@@ -13,12 +18,10 @@ import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
 import io.spinecut.query.physical.Support;
-import io.spinecut.tree.bits.Bits;
-import io.spinecut.tree.error.SpinecutException;
-import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,37 +29,23 @@ import org.jspecify.annotations.Nullable;
  * the row, so none leaves its tile.
  */
 public final class LocalPairs {
-  /** Lists partners. Their values mean nothing. */
-  public static final Union<BigDecimal> PARTNERS = new Union<>(NumberCombiner.MAX);
+  /** For a number of each partner, and to list the partners. */
+  public static final Union<BigDecimal> NUMBERS = new Union<>(NumberCombiner.MAX);
 
-  private static final int MOST_IN_TILE = 1 << 20;
-  private static final int BYTES_PER_PAIR = 32;
+  public static final Union<byte[]> STRINGS = new Union<>(AsBytes.BYTES);
 
-  private final Operator<Cells<ByPosition<BigDecimal>>> partners;
+  private static final byte[] EMPTY = {};
+
   private final Parts<Datum> parts;
 
   public LocalPairs(Operator<Cells<ByPosition<BigDecimal>>> partners) {
-    this.partners = partners;
-    parts = new Parts<>("pairs", List.of(partners), frame -> split(frame, frame.get(partners)));
+    parts =
+        new Parts<>(
+            "pairs", List.of(partners), frame -> new Families(frame, frame.get(partners)).split());
   }
 
   public Parts<Datum> parts() {
     return parts;
-  }
-
-  private static Parts.Split<Datum> split(Frame frame, Cells<ByPosition<BigDecimal>> partners) {
-    int[] starts = new int[frame.scratch().rows() + 1];
-    for (int row = 0; row < starts.length - 1; row++) {
-      starts[row + 1] = starts[row];
-      if (Bits.get(frame.real(), row) && partners.get(row) instanceof ByPosition<BigDecimal> own) {
-        starts[row + 1] += PARTNERS.entries(own).size();
-        if (starts[row + 1] > MOST_IN_TILE) {
-          throw SpinecutException.invalid("TOO_MANY_PAIRS", "one key has too many pairs");
-        }
-      }
-    }
-    Heap.expect((long) BYTES_PER_PAIR * starts[starts.length - 1]);
-    return new Parts.Split<>(frame, starts, (_, _) -> Datum.Plain.EMPTY);
   }
 
   /** Each node's own value, to be totalled by a {@link Union}. */
@@ -68,12 +57,10 @@ public final class LocalPairs {
         Support.within(0),
         frame -> {
           Cells<V> cells = frame.get(values);
+          Narrow positions = (Narrow) frame.get(Nodes.POSITION);
           return new Cells<>(
               cells.valid(),
-              row ->
-                  new ByPosition<>(
-                      List.of(
-                          new Entry<>(Nodes.positionOf(frame, row), cells.values().apply(row)))));
+              row -> new Entry<>(positions.unscaled(row), cells.values().apply(row)));
         });
   }
 
@@ -108,44 +95,76 @@ public final class LocalPairs {
 
   /** Gives each pair its partner's value, from those that its row has of all its partners. */
   public <V> Operator<Cells<V>> ofPartner(Union<V> union, Operator<Cells<ByPosition<V>>> input) {
-    return Operator.local(
+    return onPairs(
         "partner's",
-        List.of(union),
-        List.of(parts, partners, input),
-        frame -> {
-          Parts.Split<Datum> split = frame.get(parts);
-          var pairs = new Cells.Builder<V>(frame.scratch());
-          if (split.size() == 0) {
-            return pairs.build();
-          }
-          Cells<ByPosition<V>> cells = split.owners().get(input);
-          Cells<ByPosition<BigDecimal>> all = split.owners().get(partners);
-          Scratch rows = split.owners().scratch();
-          long[] valid = cells.valid();
-          for (int row = rows.next(valid, 0); row >= 0; row = rows.next(valid, row + 1)) {
-            if (split.start(row) < split.start(row + 1)) {
-              align(
-                  PARTNERS.entries(all.values().apply(row)),
-                  union.entries(cells.values().apply(row)),
-                  split.start(row),
-                  pairs);
-            }
-          }
-          return pairs.build();
+        input,
+        (frame, families) -> {
+          List<@Nullable V> values = families.bySlot(union, input);
+          int[] slots = families.slots();
+          return new Cells<>(
+              families.having(frame, values), pair -> requireNonNull(values.get(slots[pair])));
         });
   }
 
-  private static <V> void align(
-      List<Entry<BigDecimal>> partners, List<Entry<V>> values, int start, Cells.Builder<V> pairs) {
-    for (int at = 0, next = 0; at < partners.size() && next < values.size(); ) {
-      Entry<V> value = values.get(next);
-      long position = partners.get(at).position();
-      if (value.position() == position) {
-        pairs.set(start + at, value.value());
-      }
-      at += value.position() >= position ? 1 : 0;
-      next += value.position() <= position ? 1 : 0;
-    }
+  /** The same, with no object for each pair. */
+  public Operator<Numbers> numbersOfPartner(Operator<Cells<ByPosition<BigDecimal>>> input) {
+    return onPairs(
+        "partner's number",
+        input,
+        (frame, families) -> {
+          List<@Nullable BigDecimal> values = families.bySlot(NUMBERS, input);
+          int[] slots = families.slots();
+          Scratch scratch = frame.scratch();
+          long[] valid = families.having(frame, values);
+          Numbers gathered =
+              NumberMath.gather(Numbers.none(scratch), values, valid, pair -> ~slots[pair]);
+          return gathered != null
+              ? gathered
+              : NumberMath.compute(scratch, valid, pair -> values.get(slots[pair]));
+        });
+  }
+
+  /** The same for strings, with "" where there is none. */
+  public Operator<Texts> textsOfPartner(Operator<Cells<ByPosition<byte[]>>> input) {
+    return onPairs(
+        "partner's string",
+        input,
+        (frame, families) -> {
+          List<byte @Nullable []> values = families.bySlot(STRINGS, input);
+          int[] slots = families.slots();
+          return Texts.computed(
+              frame.scratch(), pair -> requireNonNullElse(values.get(slots[pair]), EMPTY));
+        });
+  }
+
+  /** Gives each pair the string of the row that it is a part of, which is read only once. */
+  public Operator<Texts> textsOfStart(Operator<Cells<byte[]>> input) {
+    return onPairs(
+        "owner's string",
+        input,
+        (frame, families) -> {
+          Parts.Split<Datum> split = frame.get(parts);
+          byte[][] known = families.once(input, () -> new byte[split.size()][]);
+          return Texts.computed(
+              frame.scratch(),
+              pair -> {
+                int row = split.owner(pair);
+                int first = split.start(row);
+                if (known[first] == null) {
+                  known[first] = requireNonNullElse(split.owners().get(input).get(row), EMPTY);
+                }
+                return known[first];
+              });
+        });
+  }
+
+  private <C> Operator<C> onPairs(
+      String name, Operator<?> input, BiFunction<Frame, Families, C> body) {
+    return Operator.local(
+        name,
+        List.of(),
+        List.of(parts, input),
+        frame -> body.apply(frame, (Families) frame.get(parts).values()));
   }
 
   /** The inverse: gives each row the values of its pairs, by their partners' positions. */
@@ -154,23 +173,22 @@ public final class LocalPairs {
         Operator.Scope.DOCUMENT,
         "pairs by partner",
         List.of(),
-        List.of(parts, partners, input),
+        List.of(parts, input),
         frame -> {
           Parts.Split<Datum> split = frame.get(parts);
-          Cells<ByPosition<BigDecimal>> all = frame.get(partners);
+          var families = (Families) split.values();
           Cells<V> cells = frame.rowsOf(parts).get(input);
           return Cells.compute(
               frame.scratch(),
-              all.valid(),
+              frame.real(),
               row -> {
                 List<Entry<V>> entries = new ArrayList<>();
                 for (int pair = split.start(row); pair < split.start(row + 1); pair++) {
                   if (cells.get(pair) instanceof V value) {
-                    var own = PARTNERS.entries(requireNonNull(all.get(row)));
-                    entries.add(new Entry<>(own.get(pair - split.start(row)).position(), value));
+                    entries.add(new Entry<>(families.positionOf(pair), value));
                   }
                 }
-                return entries.isEmpty() ? null : new ByPosition<>(entries);
+                return entries.isEmpty() ? null : new ByPosition.Sorted<>(entries);
               });
         });
   }

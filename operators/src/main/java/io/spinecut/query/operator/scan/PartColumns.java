@@ -55,13 +55,12 @@ public final class PartColumns {
           Parts.Split<?> split = frame.get(parts);
           Cells<V> cells = split.owners().get(input);
           long[] rows = frame.scratch().emptyMask();
-          Scratch owners = split.owners().scratch();
-          for (int row = owners.next(cells.valid(), 0);
-              row >= 0;
-              row = owners.next(cells.valid(), row + 1)) {
-            if (split.start(row) < split.start(row + 1)) {
-              Bits.setRange(rows, split.start(row), split.start(row + 1));
+          for (int part = 0; part < split.size(); ) {
+            int row = split.owner(part);
+            if (Bits.get(cells.valid(), row)) {
+              Bits.setRange(rows, part, split.start(row + 1));
             }
+            part = split.start(row + 1);
           }
           if (cells.values() instanceof NumberCells(Narrow numbers)
               && !frame.scratch().isEmpty(rows)) {
@@ -152,7 +151,7 @@ public final class PartColumns {
     long[] owners = scratch.emptyMask();
     long[] totals = scratch.longs();
     long bound = numbers.bound() * (sign == 0 ? split.size() : 1);
-    if (numbers.isConstant()) {
+    if (numbers.isConstant() && split.size() >= scratch.rows()) {
       for (int row = 0, word = 0, inWords = 0, before = 0; row < scratch.rows(); row++) {
         int end = split.start(row + 1);
         for (; word < end >>> 6; word++) {

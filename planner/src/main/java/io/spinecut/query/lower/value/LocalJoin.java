@@ -1,15 +1,16 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Carried;
-import io.spinecut.query.lower.path.Carrier;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Matching;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.scan.AsBytes;
 import io.spinecut.query.operator.scan.ByPosition;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.scan.LocalPairs;
@@ -53,7 +54,7 @@ public final class LocalJoin {
     this.route = route;
     partners = starts.enter(new Value.Nodes(route, null));
     pairs =
-        new LocalPairs(ofPartners(LocalPairs.PARTNERS, Carrying.ofNumbers(Amounts.ONE.operator())));
+        new LocalPairs(ofPartners(LocalPairs.NUMBERS, Carrying.ofNumbers(Amounts.ONE.operator())));
     parts = new PartRows(pairs.parts(), starts.wanted());
     rows = starts.enter(parts);
   }
@@ -82,11 +83,6 @@ public final class LocalJoin {
       ByPosition.Union<V> union, Operator<Cells<V>> values) {
     var own = LocalPairs.positioned(Carrying.where(partners.wanted().operator(), values));
     return Carrying.where(starts.wanted().operator(), route.backward(new Carried<>(union), own));
-  }
-
-  private static Amounts total(Carrier carrier, NumberCombiner kind, Amounts values) {
-    return Amounts.of(
-        Carrying.toNumbers(carrier.carry(kind, Carrying.ofNumbers(values.operator()))));
   }
 
   /** One of the four relations between the pairs and their two rows. */
@@ -140,7 +136,24 @@ public final class LocalJoin {
           && candidates().implies(values.valid())) {
         return Amounts.of(same);
       }
-      return values.valid().isNone() ? values : LocalJoin.total(this, kind, values);
+      if (values.valid().isNone()) {
+        return values;
+      }
+      var cells = Carrying.ofNumbers(values.operator());
+      return Amounts.of(
+          way == Way.TO_PARTNER
+              ? pairs.numbersOfPartner(ofPartners(LocalPairs.NUMBERS, cells))
+              : Carrying.toNumbers(carry(kind, cells)));
+    }
+
+    @Override
+    public Operator<Texts> text(Mask targets, Operator<Texts> text) {
+      var bytes = AsBytes.bytes(targets.operator(), text);
+      return switch (way) {
+        case TO_START -> pairs.textsOfStart(bytes);
+        case TO_PARTNER -> pairs.textsOfPartner(ofPartners(LocalPairs.STRINGS, bytes));
+        case TO_PAIRS, FROM_PARTNER -> Crossing.super.text(targets, text);
+      };
     }
 
     @Override
