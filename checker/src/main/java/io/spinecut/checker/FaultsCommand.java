@@ -62,7 +62,7 @@ final class FaultsCommand extends RecordingCommand {
 
   @Option(
       names = "--operate",
-      description = "Also retire workers and replace voters, amid the faults.")
+      description = "Also retire workers, replace voters and purge, amid the faults.")
   boolean operate;
 
   @Option(
@@ -110,6 +110,9 @@ final class FaultsCommand extends RecordingCommand {
       try (var sources = isolate ? null : new SourceServer(rig.dir().resolve("secrets"));
           Workload workload =
               new Workload(rig.api(), shelf, seed, Duration.ofMillis(restMillis), scale, sources)) {
+        if (operate) {
+          workload.purgeToo();
+        }
         Nemesis nemesis = new Nemesis(rig, workload, kinds, seed);
         Deadline.Trouble empty =
             () ->
@@ -121,6 +124,7 @@ final class FaultsCommand extends RecordingCommand {
             && nemesis.run(count, Duration.ofMinutes(minutes), System.err::println)
             && (from == null || awaitConversion(rig, nemesis))
             && workload.awaitCompaction()
+            && workload.awaitProjection()
             && workload.finish(Deadline.LIMIT)
             && awaitGroupsFreed(rig)
             && history.observe(

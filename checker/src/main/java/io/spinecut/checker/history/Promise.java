@@ -28,6 +28,7 @@ public enum Promise {
   CONVERSION_ENDS,
   RESULTS_LAST,
   GROUPS_ARE_FREED,
+  PURGES_HOLD,
   /** The checker's own: a run whose faults missed, or that did no work, proves nothing. */
   RUN_IS_MEANINGFUL;
 

@@ -221,9 +221,19 @@ public final class Api implements AutoCloseable {
   /** A query on a version that no recipe makes. Not recorded. */
   Reply askText(String url, String id, String document, long version, String query)
       throws InterruptedException {
-    var body = HttpRequest.BodyPublishers.ofString(body(document, version, query).toString());
-    return send(
-        url, request(url, "/v1/queries/" + id + "?wait=3000&reuse=" + reuses).PUT(body), PATIENCE);
+    return askText(url, id, body(document, version, query), "");
+  }
+
+  /** The same on the latest version, with its projections or without. */
+  Reply askLatest(String url, String id, String document, String query, boolean withProjections)
+      throws InterruptedException {
+    return askText(url, id, body(document, 0, query), withProjections ? "" : "&projections=false");
+  }
+
+  private Reply askText(String url, String id, ObjectNode body, String options)
+      throws InterruptedException {
+    var request = request(url, "/v1/queries/" + id + "?wait=3000&reuse=" + reuses + options);
+    return send(url, request.PUT(HttpRequest.BodyPublishers.ofString(body.toString())), PATIENCE);
   }
 
   Reply page(String url, Paging of, int offset) throws InterruptedException {
@@ -372,6 +382,16 @@ public final class Api implements AutoCloseable {
   Reply removeUnrecorded(String url, String document, long version) throws InterruptedException {
     String path = "/v1/documents/" + document + (version == 0 ? "?" : "?version=" + version + "&");
     return ticketed(url, "DELETE", path, "");
+  }
+
+  /** Begins a purge, and follows it for as long as this coordinator answers. Not recorded. */
+  Reply purge(String url, String document) throws InterruptedException {
+    String path = "/documents/" + document + "/purge";
+    Reply reply = ticketed(url, "POST", "/v1" + path + "?wait=0&", "");
+    while (reply.status() == 202) {
+      reply = call(url, "POST", path + "/wait?wait=3000", Map.of());
+    }
+    return reply;
   }
 
   /** Takes a ticket first, and another whenever a change overtakes it. */

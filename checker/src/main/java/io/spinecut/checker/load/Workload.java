@@ -62,6 +62,7 @@ public final class Workload implements AutoCloseable {
   private final Derivers derivers;
   private final Importers importers;
   private final Quitters quitters;
+  private final Editors editors;
   private final Shelf shelf;
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
@@ -149,6 +150,22 @@ public final class Workload implements AutoCloseable {
     start(quitters::take, new Random(seeds.nextLong()), 10);
     Client reusing = new Client(api.reusing(), new Random(seeds.nextLong()));
     start((_, random) -> read(reusing, random), new Random(seeds.nextLong()), 1);
+    editors = new Editors(api, "edited-" + seed);
+    start(editors::take, new Random(seeds.nextLong()), 10);
+  }
+
+  /** From now on, one client also purges its document. */
+  public void purgeToo() {
+    editors.purgeToo();
+  }
+
+  /** Records, and returns, whether some answer has come from a projection, or soon does. */
+  public boolean awaitProjection() throws IOException, InterruptedException {
+    return Deadline.await(
+        api.history(),
+        Promise.RUN_IS_MEANINGFUL,
+        "after the last fault, for an answer from a projection",
+        () -> Optional.of("none has come").filter(_ -> editors.projectedAnswers() == 0));
   }
 
   /** Sends one coordinator several queries at once, which differ only in their literals. */
@@ -452,6 +469,7 @@ public final class Workload implements AutoCloseable {
             client.remove(member);
           }
           client.remove(quitters.document());
+          client.remove(editors.document());
           for (String document : derivers.documents()) {
             client.remove(document);
           }

@@ -13,17 +13,36 @@ public record Ledger(List<Row> rows) {
       "for $x in /json/_ order by number($x/amount) return [number($x/amount), string($x/name)]";
 
   /** One record. */
-  public record Row(long amount, String name) {}
+  public record Row(long amount, String name) {
+    private boolean isIn(long from, long to) {
+      return amount >= from && amount < to;
+    }
+  }
 
   public static Ledger draw(Random random, int rows) {
+    return draw(random, rows, 1L << 40);
+  }
+
+  public static Ledger draw(Random random, int rows, long names) {
     return new Ledger(
         IntStream.range(0, rows)
-            .mapToObj(_ -> new Row(random.nextInt(-999, 1_000), "n" + random.nextLong(1L << 40)))
+            .mapToObj(_ -> new Row(random.nextInt(-999, 1_000), "n" + random.nextLong(names)))
             .toList());
   }
 
   public static Ledger join(List<Ledger> parts) {
     return new Ledger(parts.stream().flatMap(part -> part.rows.stream()).toList());
+  }
+
+  public Ledger without(long from, long to) {
+    return new Ledger(rows.stream().filter(row -> !row.isIn(from, to)).toList());
+  }
+
+  public Ledger negating(long from, long to) {
+    return new Ledger(
+        rows.stream()
+            .map(row -> row.isIn(from, to) ? new Row(-row.amount, row.name) : row)
+            .toList());
   }
 
   /** Also what an export must give. */
