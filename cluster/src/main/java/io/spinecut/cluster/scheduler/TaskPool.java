@@ -94,7 +94,9 @@ final class TaskPool implements AutoCloseable {
       }
     }
     if (!isBackground) {
-      rightOfWay.setBusy(!closed && !isBlocked && queue.isHalfFull());
+      boolean isFull =
+          rightOfWay.isBuilding() ? queue.isHalfFullOfShortQueries() : queue.isHalfFull();
+      rightOfWay.setBusy(!closed && !isBlocked && isFull);
     }
   }
 

@@ -488,6 +488,11 @@ final class TaskQueue<C> {
     return 2 * running.size() >= threads;
   }
 
+  /** The same, counting only the tasks of queries that need little enough to keep their place. */
+  boolean isHalfFullOfShortQueries() {
+    return 2 * count(turn -> !turn.preempted && excessNanos(turn.entry) == 0) >= threads;
+  }
+
   /** See {@link Batch}. */
   boolean isBusyBeside(Entry<C> entry) {
     return waiting.size() > (entry.listed ? 1 : 0);
@@ -510,12 +515,17 @@ final class TaskQueue<C> {
     return order == 0 ? rank(one, now) < rank(other, now) : order < 0;
   }
 
-  private double rank(Entry<C> entry, long now) {
+  /** How much more its query needs of this worker than one that keeps its place in line. */
+  private double excessNanos(Entry<C> entry) {
     double each = (double) entry.taskNanos() / threads;
     long had = entry.spentNanos + entry.runningNanos;
     double work = Math.min(each * entry.tasks, (double) MOST_EXTRAPOLATION * had / threads);
-    double excess = Math.max(0, entry.earlierNanos + work - MUCH_WORK_NANOS);
-    double rank = (entry.sinceNanos - now) + WEIGHT_OF_WORK * excess;
+    return Math.max(0, entry.earlierNanos + work - MUCH_WORK_NANOS);
+  }
+
+  private double rank(Entry<C> entry, long now) {
+    double each = (double) entry.taskNanos() / threads;
+    double rank = (entry.sinceNanos - now) + WEIGHT_OF_WORK * excessNanos(entry);
     if (entry.hasOnlyDeferred()) {
       return rank + DEFERRAL_NANOS;
     }

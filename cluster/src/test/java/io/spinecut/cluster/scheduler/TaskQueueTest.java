@@ -53,6 +53,25 @@ class TaskQueueTest {
   }
 
   @Test
+  void onlyAShortQueryHoldsABuildBack() {
+    add("long", 60);
+    Turn<String> first = start("long");
+    assertThat(queue.isHalfFullOfShortQueries()).isTrue();
+    now += 100 * MILLIS;
+    queue.ended(first, 1, now);
+    var _ = start("long");
+    assertThat(queue.isHalfFull()).isTrue();
+    assertThat(queue.isHalfFullOfShortQueries()).isFalse();
+
+    now += 10 * MILLIS;
+    add("short", 1);
+    Turn<String> brief = start("short");
+    assertThat(queue.isHalfFullOfShortQueries()).isTrue();
+    queue.ended(brief, 1, now);
+    assertThat(queue.isHalfFullOfShortQueries()).isFalse();
+  }
+
+  @Test
   void aSecondLongTaskDoesNotShutOutALightCall() {
     for (String call : new String[] {"long", "longer", "light"}) {
       add(call, 2);
