@@ -51,7 +51,10 @@ final class WindowClause {
   private int names;
 
   /** Null unless the end is a number of places after the start. It is empty if there is none. */
-  private final @Nullable Expr distance;
+  private final @Nullable Expr places;
+
+  /** Holds those places, or else more than any sequence has. */
+  private final Expr.Variable distance;
 
   WindowClause(Source source, int at, boolean tumbles, Edge start, @Nullable Edge end) {
     this.source = source;
@@ -60,7 +63,8 @@ final class WindowClause {
     this.start = start;
     this.end = end;
     this.items = fresh();
-    this.distance = end == null ? null : distance(end);
+    this.distance = fresh();
+    this.places = end == null ? null : placesTo(end);
   }
 
   /**
@@ -75,6 +79,10 @@ final class WindowClause {
     List<Clause> clauses = new ArrayList<>();
     clauses.add(let(items, sequence));
     clauses.add(let(size, call("count", items)));
+    Expr endless = number(Integer.MAX_VALUE);
+    if (places != null) {
+      clauses.add(let(distance, call("sum", places, endless)));
+    }
     clauses.add(new Clause.For(at, item.name(), first.name(), items));
     clauses.add(new Clause.Where(at, opens(item, first)));
     clauses.add(let(found, endOf(first, size)));
@@ -82,6 +90,9 @@ final class WindowClause {
       clauses.add(new Clause.Where(at, call("exists", found)));
     }
     clauses.add(let(last, call("sum", found, size)));
+    // The range may reach past the sequence, and so needn't wait for its size.
+    Expr limit =
+        places == null ? call("sum", found, endless) : arithmetic(first, Operator.ADD, distance);
     Expr position = call("position");
     Expr range =
         new Expr.Filter(
@@ -90,7 +101,7 @@ final class WindowClause {
             new Expr.And(
                 at,
                 compare(position, Relation.GREATER_OR_EQUAL, first),
-                compare(position, Relation.LESS_OR_EQUAL, last)));
+                compare(position, Relation.LESS_OR_EQUAL, limit)));
     if (tumbles) {
       clauses.add(new Clause.Let(at, window + RangeVariables.AS_RANGE, range));
     }
@@ -107,13 +118,10 @@ final class WindowClause {
     if (!tumbles || end == null) {
       return meets(start, item, position);
     }
-    if (distance != null) {
+    if (places != null) {
       Expr before = arithmetic(position, Operator.SUBTRACT, number(1));
       Expr length = arithmetic(distance, Operator.ADD, number(1));
-      return compare(
-          call("sum", arithmetic(before, Operator.MODULO, length), before),
-          Relation.EQUAL,
-          number(0));
+      return compare(arithmetic(before, Operator.MODULO, length), Relation.EQUAL, number(0));
     }
     // Any item that meets the end leaves no window open.
     Expr lastEnd = call("sum", nearest(Relation.LESS, position, (it, own) -> meets(end, it, own)));
@@ -131,7 +139,7 @@ final class WindowClause {
       return arithmetic(
           nearest(Relation.GREATER, first, this::opens), Operator.SUBTRACT, number(1));
     }
-    if (distance == null) {
+    if (places == null) {
       return nearest(Relation.GREATER_OR_EQUAL, first, (it, own) -> meets(end, it, own));
     }
     Expr last = arithmetic(first, Operator.ADD, distance);
@@ -197,7 +205,7 @@ final class WindowClause {
   }
 
   /** Null if the end's condition uses nothing of the start, and a refusal if it uses too much. */
-  private @Nullable Expr distance(Edge edge) {
+  private @Nullable Expr placesTo(Edge edge) {
     if (Collections.disjoint(FreeVariables.of(edge.condition), start.variables())) {
       return null;
     }

@@ -91,7 +91,10 @@ final class Indexing {
     }
     return OuterSequence.of(
             context, context.ownerOf(sequence), owner -> checked(owner, sequence, predicate))
-        .at(context, position.amounts());
+        .at(
+            context,
+            position.amounts(),
+            own -> new RangeEnds(translator, context, own).neighbour(index));
   }
 
   /** The same for {@code $p/revision[$i - 1]}, where {@code $p} is one node. */

@@ -13,11 +13,10 @@ import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Atom.Truth;
-import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.ItemRanges;
 import io.spinecut.query.lower.value.ItemRanges.Share;
-import io.spinecut.query.lower.value.ItemTypes;
+import io.spinecut.query.lower.value.Ordinal;
 import io.spinecut.query.lower.value.OuterSequence;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
@@ -25,7 +24,6 @@ import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.tree.NodeKind;
-import java.math.RoundingMode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -38,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * item. Each item's own aggregate is worked out once, and totalled over each row's range.
  */
 final class RangeAggregates {
-  /** Past any position. */
-  private static final Amounts ENDLESS = Amounts.of(Integer.MAX_VALUE);
-
   private static final Value NOTHING = new Value.Items(List.of(), false);
 
   private final Translator translator;
@@ -129,8 +124,7 @@ final class RangeAggregates {
     return withRanges(
         counts,
         switch (function) {
-          case "count" -> Numeric.of(Amounts.ZERO);
-          case "sum" -> Numeric.of(Amounts.ZERO);
+          case "count", "sum" -> Numeric.of(Amounts.ZERO);
           case "exists", "empty" -> Truth.of(Mask.of(function.equals("empty")));
           default -> NOTHING;
         },
@@ -203,8 +197,12 @@ final class RangeAggregates {
           Amounts position = end.plus(Amounts.of((place.low() - 1L) * (place.fromEnd() ? -1 : 1)));
           Mask isInside =
               position
-                  .compare(Relation.GREATER_OR_EQUAL, ranges.first())
-                  .and(position.compare(Relation.LESS_OR_EQUAL, ranges.last()));
+                  .compare(
+                      Relation.GREATER_OR_EQUAL, ranges.first().position(ranges.item().position()))
+                  .and(
+                      position.compare(
+                          Relation.LESS_OR_EQUAL,
+                          ranges.last().position(ranges.item().position())));
           return ranges.item().at(owner, context, position.where(isInside));
         });
   }
@@ -225,18 +223,6 @@ final class RangeAggregates {
         || !hasOneParent()) {
       return null;
     }
-    Amounts first = Amounts.ONE;
-    Amounts last = ENDLESS;
-    for (RangeLoop.Bound bound : loop.bounds()) {
-      if (!(limit(bound) instanceof Amounts limit)) {
-        return null;
-      }
-      switch (bound.relation()) {
-        case GREATER, GREATER_OR_EQUAL ->
-            first = first.equals(Amounts.ONE) ? limit : tighter(first, Relation.GREATER, limit);
-        default -> last = last.equals(ENDLESS) ? limit : tighter(last, Relation.LESS, limit);
-      }
-    }
     List<OuterSequence.Item> items =
         OuterSequence.of(
                 context, context.outTo(owner), rows -> translator.translate(rows, loop.sequence()))
@@ -244,10 +230,14 @@ final class RangeAggregates {
     if (items.size() != 1) {
       return items.isEmpty() ? ofNoItems : null;
     }
+    OuterSequence.Item item = items.getFirst();
     boolean isPath = loop.gives() == Yield.OWN_NODES || loop.gives() == Yield.OF_OWN_NODES;
-    return counts && isPath && !items.getFirst().isEachNodeOnce()
-        ? null
-        : body.apply(new ItemRanges(context, owner, items.getFirst(), first, last));
+    var ends = new RangeEnds(translator, context, item.position());
+    return (!counts || !isPath || item.isEachNodeOnce())
+            && ends.of(loop.bounds(), false) instanceof Ordinal.End first
+            && ends.of(loop.bounds(), true) instanceof Ordinal.End last
+        ? body.apply(new ItemRanges(context, owner, item, first, last))
+        : null;
   }
 
   private boolean hasOneParent() {
@@ -257,29 +247,6 @@ final class RangeAggregates {
             && step.axis() == Axis.CHILD
             && step.test().kind() == NodeKind.ELEMENT
         || Singles.isAtMostOne(translator.translate(owner, loop.parent()));
-  }
-
-  /** The nearest position that a bound lets in. Null unless its limit is one number at most. */
-  private @Nullable Amounts limit(RangeLoop.Bound bound) {
-    Value value = translator.translate(context, bound.limit());
-    if (!Singles.isAtMostOne(value) || !ItemTypes.isAtoms(value) || ItemTypes.hasUntyped(value)) {
-      return null;
-    }
-    Amounts limit = Atoms.operand(context, Singles.single(context, value)).amounts();
-    return switch (bound.relation()) {
-      case GREATER -> rounded(limit, RoundingMode.FLOOR).plus(Amounts.ONE);
-      case GREATER_OR_EQUAL -> rounded(limit, RoundingMode.CEILING);
-      case LESS -> rounded(limit, RoundingMode.CEILING).minus(Amounts.ONE);
-      default -> rounded(limit, RoundingMode.FLOOR);
-    };
-  }
-
-  private static Amounts rounded(Amounts amounts, RoundingMode mode) {
-    return new Amounts(Arithmetic.round(amounts.operator(), 0, mode), amounts.valid(), null);
-  }
-
-  private static Amounts tighter(Amounts one, Relation relation, Amounts other) {
-    return one.where(one.compare(relation, other)).orElse(other.where(one.valid()));
   }
 
   private Context bound(ItemRanges ranges) {

@@ -45,6 +45,8 @@ public final class Attribution {
           Map.entry("histogram", "narrows down the quantile"),
           Map.entry("range of brackets", "narrows down the quantile"),
           Map.entry("position by key", "numbers items"),
+          Map.entry("rows by class", "gathers the items of a sequence"),
+          Map.entry("totals by range", "totals ranges of items"),
           Map.entry("positions", "ranks rows"),
           Map.entry("keys of the first", "ranks rows"),
           Map.entry("list", LISTS),

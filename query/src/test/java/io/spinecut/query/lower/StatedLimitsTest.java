@@ -68,9 +68,7 @@ class StatedLimitsTest {
   void aBranchThatIsNotTakenPassesNoLimit() {
     String guarded = "for $r in /r return if (count($r/a) <= %d) then %s else 'too many'";
     for (String use :
-        List.of(
-            "string-join(//a/'x')",
-            "string(max(for $w at $i in (for $a in //a order by -$a/@w return $a) return $i))")) {
+        List.of("string-join(//a/'x')", "string-join(for $a in //a order by -$a/@w return 'x')")) {
       assertThat(Answers.of(guarded.formatted(100_000, use), DOCUMENT)).isEqualTo("too many");
       assertThat(Answers.of(guarded.formatted(100_001, use), DOCUMENT)).isEqualTo("error " + MANY);
     }
@@ -157,7 +155,7 @@ class StatedLimitsTest {
   }
 
   @Test
-  void itemsOfASortedSequenceThatIsNumbered() {
+  void aSortedSequenceIsNumberedPastTheLimitOnListings() {
     String query =
         "max(for $w at $i in (for $a in //a[@w <= %d] order by -$a/@w return $a) return $i)";
     assertThat(Answers.of(query.formatted(100_000), DOCUMENT)).isEqualTo("100000");

@@ -20,7 +20,6 @@ import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,17 +73,7 @@ public final class JoinTable extends Partitioned {
         List.of("group", FieldReader.forms(keys)),
         FieldReader.inputs(keys, rows, this),
         Support.within(0),
-        frame -> {
-          RowKeys asked = new RowKeys(frame, keys, Carrying.rows(frame, rows));
-          GroupTable.Found found = frame.get(this).lookUp(asked.count(), asked);
-          int[] groups = frame.scratch().ints();
-          Arrays.fill(groups, 0, frame.scratch().rows(), GroupTable.ABSENT);
-          int[] listed = asked.rows();
-          for (int at = 0; at < asked.count(); at++) {
-            groups[listed[at]] = found.groups()[at];
-          }
-          return new GroupTable.Found(found.table(), groups);
-        });
+        frame -> new RowKeys(frame, keys, Carrying.rows(frame, rows)).foundIn(frame.get(this)));
   }
 
   /**

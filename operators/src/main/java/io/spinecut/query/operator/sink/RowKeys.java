@@ -59,13 +59,20 @@ final class RowKeys implements GroupTable.KeyReader {
 
   /** On each row, a total of the table's group with its keys. Not valid where there is none. */
   Numbers totalsIn(GroupTable table, int aggregate) {
+    GroupTable.Found found = foundIn(table);
+    return found.table().totals(aggregate).column(scratch, found.groups());
+  }
+
+  /** The group with its keys for each row of the frame, and none for those outside the mask. */
+  GroupTable.Found foundIn(GroupTable table) {
     GroupTable.Found found = table.lookUp(count, this);
     int[] groups = scratch.ints();
     Arrays.fill(groups, 0, scratch.rows(), GroupTable.ABSENT);
+    int[] listed = rows();
     for (int at = 0; at < count; at++) {
-      groups[rows()[at]] = found.groups()[at];
+      groups[listed[at]] = found.groups()[at];
     }
-    return found.table().totals(aggregate).column(scratch, groups);
+    return new GroupTable.Found(found.table(), groups);
   }
 
   /** Lists values of the only key, and writes for each how many rows it stands for. */

@@ -36,9 +36,7 @@ import io.spinecut.tree.UnquotedStrings;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -105,7 +103,7 @@ public final class Compilation {
   private @Nullable List<Output.Check> scrutinized;
 
   private final List<JoinTable> sides = new ArrayList<>();
-  private final Map<Object, Integer> sharedTables = new HashMap<>();
+  private final List<Ordinal> ordinals = new ArrayList<>();
   private int position;
   private int expressions;
   private int depth;
@@ -293,9 +291,9 @@ public final class Compilation {
     return tables++;
   }
 
-  /** The same for all tables of one kind that take on no columns, so that equal ones run once. */
-  int sharedTable(Object kind) {
-    return sharedTables.computeIfAbsent(kind, _ -> nextTable());
+  /** The orders in which rows have been numbered, to which more may be added. */
+  List<Ordinal> ordinals() {
+    return ordinals;
   }
 
   /** Makes a side of a join, given such a number. */

@@ -12,10 +12,10 @@ import java.util.List;
 /**
  * For each row in hand, a range of positions in an {@link OuterSequence}.
  *
- * @param first the whole number at which it starts. Where either end has none, it is empty
+ * @param first where it starts. Where either end has none, it is empty
  */
 public record ItemRanges(
-    Context context, Context owner, OuterSequence.Item item, Amounts first, Amounts last) {
+    Context context, Context owner, OuterSequence.Item item, Ordinal.End first, Ordinal.End last) {
   /** Numbers on the items' rows, and how to total them. */
   public record Share(NumberCombiner kind, Amounts amounts) {}
 
@@ -30,11 +30,18 @@ public record ItemRanges(
     ClassRows items = items(List.of());
     var cover = ClassRanges.cover(items, ranges(context.ifAsked()));
     return item.rows()
-        .liveOnly(onRows(item.rows(), Amounts.of(items.totalIn(cover, 0))).atLeast(1));
+        .liveOnly(
+            onRows(item.rows(), Amounts.of(ClassRows.total(items.lookUp(cover), 0))).atLeast(1));
   }
 
-  /** Each share's total over each row's range. An empty range has none. */
+  /**
+   * Each share's total over each row's range. An empty range has none. Rows that are the items
+   * themselves get it from their own sort, and any others send their ranges to the items.
+   */
   public List<Amounts> totals(List<Share> shares) {
+    if (Ordinal.inHand(context, item.position()) instanceof Ordinal ordinal) {
+      return shares.stream().map(it -> ordinal.total(it.kind, it.amounts, first, last)).toList();
+    }
     List<Share> given =
         shares.stream().filter(it -> !it.amounts.valid().isNone()).distinct().toList();
     if (isEmpty() || given.isEmpty()) {
@@ -42,9 +49,10 @@ public record ItemRanges(
     }
     ClassRows ranges = ranges(context);
     var totals = ClassRanges.totals(items(given), ranges, given.stream().map(Share::kind).toList());
+    var found = ranges.lookUp(totals);
     return shares.stream()
         .map(given::indexOf)
-        .map(at -> at < 0 ? Amounts.NONE : onRows(context, Amounts.of(ranges.totalIn(totals, at))))
+        .map(at -> at < 0 ? Amounts.NONE : onRows(context, Amounts.of(ClassRows.total(found, at))))
         .toList();
   }
 
@@ -54,7 +62,7 @@ public record ItemRanges(
   }
 
   private boolean isEmpty() {
-    return context.wanted().and(first.valid()).and(last.valid()).isNone()
+    return context.wanted().and(first.amounts().valid()).and(last.amounts().valid()).isNone()
         || item.rows().wanted().and(item.position().valid()).isNone();
   }
 
@@ -63,7 +71,8 @@ public record ItemRanges(
   }
 
   private ClassRows ranges(Context rows) {
-    return table(rows, List.of(first, last), List.of());
+    return table(
+        rows, List.of(first.position(item.position()), last.position(item.position())), List.of());
   }
 
   private ClassRows table(Context all, List<Amounts> positions, List<Share> shares) {
@@ -75,10 +84,8 @@ public record ItemRanges(
       keys.add(Atom.Numeric.of(position));
       kept = kept.and(position.valid());
     }
-    return new ClassRows(
-        kept.operator(),
-        width,
-        GroupMembers.fields(rows, keys),
-        shares.stream().map(it -> it.amounts.operator()).toList());
+    var table = new ClassRows(kept.operator(), width, GroupMembers.fields(rows, keys));
+    shares.forEach(it -> table.add(it.amounts.operator()));
+    return table;
   }
 }

@@ -5,6 +5,7 @@ import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,20 @@ public record OuterSequence(Context owner, Value items) {
 
     /** For each row in hand, its owner's item at a position. */
     public Value at(Context owner, Context context, Amounts position) {
+      return value.via(byPosition(owner, context, position).route());
+    }
+
+    /** The same for rows that {@linkplain Ordinal#isInHand are the items}, and a whole distance. */
+    public Value beside(Context owner, Context context, Ordinal.End distance) {
+      Ordinal ordinal = Objects.requireNonNull(Ordinal.inHand(context, position()));
+      KeyLookup byPosition = byPosition(owner, context, distance.position(position()));
+      return value.via(new Neighbours(ordinal, distance, context.wanted(), byPosition).route());
+    }
+
+    private KeyLookup byPosition(Context owner, Context context, Amounts position) {
       KeyedRows from =
           keyed(owner, context.onRows().where(position.valid()), Atom.Numeric.of(position));
-      KeyedRows to = keyed(owner, rows.onRows(), Atom.Numeric.of(position()));
-      return value.via(KeyLookup.toOne(from, to).route());
+      return KeyLookup.toOne(from, keyed(owner, rows.onRows(), Atom.Numeric.of(position())));
     }
   }
 
@@ -92,8 +103,13 @@ public record OuterSequence(Context owner, Value items) {
     return new KeyedRows(rows, List.of(), atoms, null);
   }
 
-  /** Each row's item at a position of its own. Null if the items are on several kinds of rows. */
-  public @Nullable Value at(Context context, Amounts position) {
+  /**
+   * Each row's item at a position of its own. Null if the items are on several kinds of rows.
+   *
+   * @param distance given the items' positions, how far that is from the item in hand, if known
+   */
+  public @Nullable Value at(
+      Context context, Amounts position, Function<Amounts, Ordinal.@Nullable End> distance) {
     if (items instanceof Words words && context.focus().ownersOfParts() instanceof Context owners) {
       return ((Words) owners.adopt(words, owner.focus())).at(owners, context, position);
     }
@@ -101,7 +117,10 @@ public record OuterSequence(Context owner, Value items) {
     if (found.size() != 1) {
       return found.isEmpty() ? new Value.Items(List.of(), false) : null;
     }
-    return found.getFirst().at(owner, context, position);
+    Item item = found.getFirst();
+    return distance.apply(item.position()) instanceof Ordinal.End end
+        ? item.beside(owner, context, end)
+        : item.at(owner, context, position);
   }
 
   public List<Item> kindsOfItems() {
