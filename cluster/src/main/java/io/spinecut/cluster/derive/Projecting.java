@@ -130,11 +130,10 @@ public final class Projecting implements Derivation {
           pause.run();
           writer.write(row);
         });
-    boolean isFirst = slice.getSlice() == 0;
     boolean isLast = slice.getSlice() == slice.getSlices() - 1;
     ByteString sizes = ByteString.copyFrom(Wire.encode(writer.finish(isLast)::write));
-    int descent = writer.depth() * ((isFirst ? 1 : 0) - (isLast ? 1 : 0));
     return new Spelled(
-        Slices.end(slice, text, '}', descent), Findings.newBuilder().setGroupSizes(sizes).build());
+        Slices.end(slice, text, '}', writer.descent()),
+        Findings.newBuilder().setGroupSizes(sizes).build());
   }
 }

@@ -47,6 +47,7 @@ final class KeyLiterals {
       case Expr.Filter it -> isHarmless(it.base()) && isHarmlessTest(it.predicate());
       case Expr.Call _, Expr.Path _, Expr.SimpleMap _, Expr.Sequence _, Expr.Arithmetic _ ->
           Exprs.operands(expr).stream().allMatch(KeyLiterals::isHarmless);
+      case Expr.ArrayConstructor it -> it.members().stream().allMatch(KeyLiterals::isHarmless);
       default -> !hasLiteral(expr);
     };
   }

@@ -1,6 +1,5 @@
 package io.spinecut.query.projection;
 
-import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
@@ -8,7 +7,6 @@ import io.spinecut.query.projection.Relation.Scan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -148,7 +146,7 @@ public final class Ancestry {
     if (!canCarry(start)
         || goesOnFromItems
         || !tests.stream().allMatch(Coverage::isCondition)
-        || (descends(start) && !(isTested && bare == steps.size()))) {
+        || (Paths.descends(start) && !(isTested && bare == steps.size()))) {
       return path;
     }
     List<Expr> copy = Paths.steps(change.apply(Paths.joined(start)));
@@ -156,12 +154,6 @@ public final class Ancestry {
         Paths.both(
             copy.getLast() instanceof Expr.Step ? Paths.filtered(copy, tests) : copy,
             steps.subList(length, steps.size())));
-  }
-
-  private static boolean descends(List<Expr> steps) {
-    Set<Axis> oneLevel = Set.of(Axis.CHILD, Axis.ATTRIBUTE);
-    return steps.stream()
-        .anyMatch(it -> it instanceof Expr.Step step && !oneLevel.contains(step.axis()));
   }
 
   private Expr copyOf(Expr path) {
@@ -179,7 +171,7 @@ public final class Ancestry {
       List<Expr> steps = Paths.steps(path);
       Column copy = Column.of((Expr.Step) steps.getLast(), Column.Kind.REPEATED);
       var column = new Column(nameOf(path), Column.Kind.PARTIAL, List.of(copy));
-      all.add(new Carried(Spelling.of(path), descends(steps), column));
+      all.add(new Carried(Spelling.of(path), Paths.descends(steps), column));
     }
     return all;
   }
@@ -231,14 +223,15 @@ public final class Ancestry {
 
   /** The path from a row to its ancestor. Unless that is a fixed way up, none lies in another. */
   public String fromRowText() {
-    return descends(toRows)
+    return Paths.descends(toRows)
         ? "ancestor-or-self::*[. intersect (%s)][1]".formatted(ancestorsText())
         : String.join("/", Collections.nCopies(toRows.size(), ".."));
   }
 
   /** Whether ancestors may lie inside one another, since no path here reaches into another's. */
   public boolean mayNest() {
-    return !descends(toRows) && paths.stream().noneMatch(it -> descends(Paths.steps(it)));
+    return !Paths.descends(toRows)
+        && paths.stream().noneMatch(it -> Paths.descends(Paths.steps(it)));
   }
 
   public static boolean isReserved(String name) {

@@ -13,6 +13,8 @@ final class ColumnUses {
   private final Set<String> whole = new HashSet<>();
   private final Set<Total> totals = new HashSet<>();
 
+  private final Set<Reach> reaches = new HashSet<>();
+
   /** The nodes that a path of names leads to from a row. The row's own path is empty. */
   final class Place {
     private final String path;
@@ -31,6 +33,10 @@ final class ColumnUses {
       var place = new Place(path.isEmpty() ? next : path + "/" + next);
       visited.add(place.path);
       return place;
+    }
+
+    void need(Reach reach) {
+      reaches.add(reach);
     }
 
     void needWhole() {
@@ -56,7 +62,8 @@ final class ColumnUses {
         Stream.concat(ends, whole.stream())
             .filter(it -> whole.stream().noneMatch(other -> isBelow(it, other)))
             .toList(),
-        totals);
+        totals,
+        reaches);
   }
 
   private static boolean isBelow(String path, String other) {

@@ -12,15 +12,14 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether an expression gives the same on copies of rows as on the rows. It may go down
- * into their columns and use the values there. It may not leave a row, show a node, or depend on
- * the order of nodes from several rows, which differs if rows lie inside one another. Whatever
- * isn't listed here is not covered.
+ * into their columns, or along a stored {@link Reach}, and use the values there. It may not
+ * otherwise leave a row, show a node, or depend on the order of nodes from several rows, which
+ * differs if rows lie inside one another. Whatever isn't listed here is not covered.
  */
 final class Coverage {
   /** Of single values. More than one is an error, so no order shows. */
@@ -42,6 +41,8 @@ final class Coverage {
   private static final Set<String> OF_SEQUENCES =
       words("data distinct-values tokenize string-join head tail reverse sort subsequence");
 
+  private static final Set<String> OF_SETS = words("min max exists empty");
+
   /** Equal instants can be written in different zones, and the first of them is shown. */
   private static final Set<String> TIMES = words("xs:date xs:dateTime parse-ietf-date");
 
@@ -56,6 +57,8 @@ final class Coverage {
     PARTS,
     /** Nodes that are copied with all that is in them. */
     COPIES,
+    /** The same, where each of several rows may have its own copy of one node. */
+    SHARED,
     VALUES
   }
 
@@ -82,7 +85,7 @@ final class Coverage {
 
     static Shape rowsOf(Part part, List<Column> columns, ColumnUses uses) {
       return part.side().isScalar()
-          ? new Shape(Items.COPIES, columns, true, part, null)
+          ? new Shape(Items.COPIES, columns, true, part, uses.row())
           : new Shape(Items.ROWS, columns, true, part, uses.row());
     }
 
@@ -146,7 +149,19 @@ final class Coverage {
 
   private final Set<Shape> withMembers = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  Coverage(Reader reader) {
+  /** The paths that are stored, and the way to their copies. */
+  private final IdentityHashMap<Expr, Expr> reaches = new IdentityHashMap<>();
+
+  /** The expressions of whose items it matters only which they are, and not how often. */
+  private final Set<Expr> asSets = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private final List<Expr> toHolder;
+
+  /**
+   * @param toHolder from a scalar row's value to what has its other columns
+   */
+  Coverage(Reader reader, List<Expr> toHolder) {
+    this.toHolder = toHolder;
     this.reader = reader;
   }
 
@@ -155,20 +170,51 @@ final class Coverage {
     withMembers.add(rows);
   }
 
-  private static Set<String> words(String text) {
+  static Set<String> words(String text) {
     return Set.of(text.split("\\s"));
   }
 
-  /** The columns, by identity, that a row's key is computed from, if it is covered. */
-  static Optional<Set<Column>> columnsOf(Part part, ColumnUses uses) {
-    Coverage coverage = new Coverage((_, _) -> null);
+  /**
+   * How a key is computed in a projection.
+   *
+   * @param fromPart starts at what a group has of one side
+   * @param used the columns that it reads, by identity
+   */
+  record StoredKey(Expr fromPart, Set<Column> used) {}
+
+  /** Throws {@code BAD_PROJECTION} unless the part has all that the key needs. */
+  static StoredKey storedKey(Part part, Key key, ColumnUses uses) {
+    Coverage coverage = new Coverage((_, _) -> null, List.of());
+    boolean isScalar = part.side().isScalar();
+    boolean readsReach = Exprs.contains(key.expr(), it -> Reach.usedBy(it) != null);
+    // Beside a scalar's own value there are only reaches, and one key reads either.
+    List<Column> columns =
+        part.columns().stream()
+            .filter(it -> !isScalar || Ancestry.isReserved(it.name()) == readsReach)
+            .toList();
+    boolean isOwnValue = isScalar && !readsReach;
+    Shape row = new Shape(isOwnValue ? Items.COPIES : Items.ROWS, columns, false, part, uses.row());
     try {
-      Shape row = Shape.rowsOf(part, part.columns(), uses).one();
-      var _ = coverage.values(part.side().key(), new Scope(row, Map.of()));
-      return Optional.of(coverage.used).filter(it -> part.side().isScalar() || !it.isEmpty());
+      var _ = coverage.values(key.expr(), new Scope(row, Map.of()));
+      require(isOwnValue || !coverage.used.isEmpty());
     } catch (NotCovered _) {
-      return Optional.empty();
+      throw Part.badKey();
     }
+    if (!isOwnValue) {
+      return new StoredKey(coverage.withCopies(key.expr()), coverage.used);
+    }
+    coverage.used.addAll(columns);
+    Expr own = part.side().ownColumn().step(key.expr().position());
+    return new StoredKey(Paths.from(own, Paths.steps(key.expr())), coverage.used);
+  }
+
+  private Expr withCopies(Expr expr) {
+    return Exprs.map(onCopies(expr), this::withCopies);
+  }
+
+  /** The path to the copies if it is a stored reach, or else the expression as it is. */
+  Expr onCopies(Expr expr) {
+    return reaches.getOrDefault(expr, expr);
   }
 
   /** Whether it is written so that, as a predicate, it neither is nor uses a position. */
@@ -205,7 +251,7 @@ final class Coverage {
   }
 
   private static Shape whole(Shape shape) {
-    require(shape.items == Items.VALUES || shape.items == Items.COPIES);
+    require(Set.of(Items.VALUES, Items.COPIES, Items.SHARED).contains(shape.items));
     if (shape.place != null) {
       shape.place.needWhole();
     }
@@ -214,6 +260,7 @@ final class Coverage {
 
   /** A row may be a scalar, which its copy is not. */
   void condition(Expr expr, Scope scope) {
+    asSets.add(expr);
     Shape shape = of(expr, scope);
     require(
         (shape.items != Items.ROWS || withMembers.contains(shape))
@@ -224,14 +271,30 @@ final class Coverage {
     if (reader.read(expr, scope) instanceof Shape read) {
       return read;
     }
+    if (Reach.usedBy(expr) instanceof Reach.Use use
+        && reached(expr, use, scope) instanceof Shape copies) {
+      return copies;
+    }
+    if ((expr instanceof Expr.Comparison test && test.general())
+        || (expr instanceof Expr.Call call && OF_SETS.contains(call.name()))) {
+      asSets.addAll(Exprs.operands(expr));
+    }
     return switch (expr) {
       case Expr.NumberLiteral _, Expr.StringLiteral _, Expr.LongList _ -> Shape.VALUES;
       case Expr.Variable variable when scope.variables.get(variable.name()) instanceof Shape it ->
           it;
       case Expr.ContextItem _ when scope.item.items != Items.DOCUMENT -> scope.item;
       case Expr.Step step -> step(step, scope);
-      case Expr.Path(_, Expr left, Expr right) -> onward(left, right, scope);
-      case Expr.SimpleMap(_, Expr left, Expr right) -> onward(left, right, scope);
+      case Expr.Path(_, Expr left, Expr right) -> {
+        if (asSets.contains(expr) && right instanceof Expr.Step) {
+          asSets.add(left);
+        }
+        Shape start = of(left, scope);
+        Shape end = onward(start, right, scope);
+        requireNoRepeats(expr, start, end);
+        yield end;
+      }
+      case Expr.SimpleMap(_, Expr left, Expr right) -> onward(of(left, scope), right, scope);
       case Expr.Filter(_, Expr base, Expr predicate) -> {
         Shape items = of(base, scope);
         require(!items.ofSeveralRows || isCondition(predicate));
@@ -269,8 +332,55 @@ final class Coverage {
     };
   }
 
-  private Shape onward(Expr left, Expr right, Scope scope) {
-    Shape start = of(left, scope);
+  /** A path has a node once, however many rows lead to it. */
+  private void requireNoRepeats(Expr path, Shape start, Shape end) {
+    require(
+        !start.ofSeveralRows
+            || asSets.contains(path)
+            || (start.items != Items.SHARED && end.items != Items.SHARED));
+  }
+
+  /** Null unless it starts at rows, and leaves what they have copied whole. */
+  private @Nullable Shape reached(Expr path, Reach.Use use, Scope scope) {
+    Expr base = use.start();
+    while (base instanceof Expr.Filter filter) {
+      base = filter.base();
+    }
+    Shape rows =
+        base instanceof Expr.Variable(_, String name)
+            ? scope.variables.get(name)
+            : base instanceof Expr.ContextItem ? scope.item : null;
+    Reach reach = use.reach();
+    if (rows == null || !(rows.part instanceof Part part) || rows.place == null) {
+      return null;
+    }
+    Column column =
+        rows.columns.stream()
+            .filter(it -> it.name().equals(reach.columnName()) || it.equals(Reach.ANY))
+            .findFirst()
+            .orElse(null);
+    if (column == null) {
+      return null;
+    }
+    Shape start = of(use.start(), scope);
+    boolean isOwn = part.side().isFlat() && !reach.goesUp();
+    Shape copies = new Shape(isOwn ? Items.COPIES : Items.SHARED, List.of(), null);
+    requireNoRepeats(path, start, copies);
+    use.conditions().forEach(it -> condition(it, scope.at(copies)));
+    rows.place.need(reach);
+    used.add(column);
+    used.addAll(column.members());
+    Column stored = reach.column(false);
+    int at = path.position();
+    List<Expr> steps =
+        Paths.both(
+            rows.items == Items.COPIES ? toHolder : List.of(),
+            List.of(stored.step(at), stored.members().getFirst().step(at)));
+    reaches.put(path, Paths.from(use.start(), Paths.filtered(steps, use.conditions())));
+    return copies.from(start);
+  }
+
+  private Shape onward(Shape start, Expr right, Scope scope) {
     require(!start.ofSeveralRows || !Exprs.usesPosition(right));
     return of(right, scope.at(start)).from(start);
   }
@@ -280,11 +390,11 @@ final class Coverage {
     Shape reached =
         switch (scope.item.items) {
           case ROWS, PARTS -> column(step, scope.item.columns, place);
-          case COPIES -> {
+          case COPIES, SHARED -> {
             require(
                 Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT, Axis.DESCENDANT_OR_SELF)
                     .contains(step.axis()));
-            yield new Shape(Items.COPIES, List.of(), place);
+            yield new Shape(scope.item.items, List.of(), place);
           }
           case DOCUMENT, VALUES -> throw new NotCovered();
         };
@@ -406,6 +516,7 @@ final class Coverage {
     if (items instanceof Expr.Call(_, String name, List<Expr> arguments)
         && name.equals("distinct-values")
         && arguments.size() == 1) {
+      asSets.add(arguments.getFirst());
       var _ = values(arguments.getFirst(), scope);
     } else {
       var _ = of(items, scope);

@@ -58,11 +58,13 @@ public final class Definition {
         sides.stream().map(Side::keyText).collect(Collectors.joining(", ")));
   }
 
-  private static void requireJoin(Side one, Side other) {
+  private void requireJoin(Side one, Side other) {
     if (one.family().equals(other.family())) {
       throw refusal("both sides are the same, so give only one");
     }
-    if (one.keyKind() != other.keyKind() || one.keyKind() == Side.KeyKind.NUMBER) {
+    List<Key.Kind> kinds = one.keys().stream().map(Key::kind).toList();
+    if (!kinds.equals(other.keys().stream().map(Key::kind).toList())
+        || (isJoin() && kinds.contains(Key.Kind.NUMBER))) {
       throw refusal("a join's keys are both paths, or both computed strings");
     }
   }
@@ -94,6 +96,13 @@ public final class Definition {
   /** In an order that doesn't depend on the one that they were given in. */
   public List<Side> sides() {
     return sides;
+  }
+
+  /**
+   * Whether it has two sides, and not for one to count the distinct values of the other's groups.
+   */
+  public boolean isJoin() {
+    return sides.size() == 2 && sides.stream().allMatch(it -> it.counted() == null);
   }
 
   /** The same for all spellings that differ only in spaces, brackets and abbreviations. */
@@ -138,10 +147,10 @@ public final class Definition {
   public Set<String> namesInKey() {
     return sides.stream()
         .flatMap(side ->
-            side.isScalar()
-                ? Stream.of(side.ownColumn().name())
-                : new Program(List.of(), side.key())
-                    .namedSteps().stream().map(it -> it.test().name()))
+            Stream.concat(
+                side.isScalar() ? Stream.of(side.ownColumn().name()) : Stream.empty(),
+                new Program(List.of(), side.key())
+                    .namedSteps().stream().map(it -> it.test().name())))
         .collect(Collectors.toSet());
   }
 }

@@ -55,7 +55,14 @@ final class Paths {
     return withPredicates(steps, own -> both(own, predicates));
   }
 
-  /** With none there. */
+  /** With no predicate on any step. */
+  static List<Expr> bare(List<Expr> steps) {
+    return steps.stream()
+        .map(it -> it instanceof Expr.Step ? unfiltered(List.of(it)).getFirst() : it)
+        .toList();
+  }
+
+  /** With none on the last. */
   static List<Expr> unfiltered(List<Expr> steps) {
     return withPredicates(steps, _ -> List.of());
   }
@@ -84,6 +91,13 @@ final class Paths {
         && step.predicates().isEmpty()
         && Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT, Axis.DESCENDANT_OR_SELF)
             .contains(step.axis());
+  }
+
+  /** Whether some step may go further than to a child or an attribute. */
+  static boolean descends(List<Expr> steps) {
+    Set<Axis> oneLevel = Set.of(Axis.CHILD, Axis.ATTRIBUTE);
+    return steps.stream()
+        .anyMatch(it -> it instanceof Expr.Step step && !oneLevel.contains(step.axis()));
   }
 
   /** Whether this is the step that {@code //} stands for. */
@@ -141,6 +155,32 @@ final class Paths {
             replaced(expr, it -> it instanceof Expr.ContextItem ? nothing : it))
         ? null
         : replaced(expr, it -> it instanceof Expr.ContextItem ? copy(value) : it);
+  }
+
+  /**
+   * The expression as it is written from a node that leads to its context item, or null if it can't
+   * be.
+   *
+   * @param steps lead to exactly one node
+   */
+  static @Nullable Expr startingAt(List<Expr> steps, Expr expr) {
+    Expr nothing = new Expr.Sequence(expr.position(), List.of());
+    return Exprs.usesContextItem(inFocus(expr, _ -> nothing))
+        ? null
+        : inFocus(expr, it -> from(joined(steps), List.of(it)));
+  }
+
+  /** Replaces each step from the context item, and that itself. */
+  private static Expr inFocus(Expr expr, UnaryOperator<Expr> change) {
+    int at = expr.position();
+    return switch (expr) {
+      case Expr.ContextItem _, Expr.Step _ -> change.apply(expr);
+      case Expr.Path path -> new Expr.Path(at, inFocus(path.left(), change), path.right());
+      case Expr.SimpleMap map -> new Expr.SimpleMap(at, inFocus(map.left(), change), map.right());
+      case Expr.Filter filter ->
+          new Expr.Filter(at, inFocus(filter.base(), change), filter.predicate());
+      default -> Exprs.map(expr, it -> inFocus(it, change));
+    };
   }
 
   /** Whether it takes the value of the context item, rather than steps from there. */

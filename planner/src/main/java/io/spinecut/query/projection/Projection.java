@@ -5,6 +5,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 
@@ -24,21 +26,27 @@ import java.util.Set;
  * [{"first": {"id": 7, "rows": […]}, "second": {"parent": 7, "rows": […]}}, …]
  * }</pre>
  *
+ * <p>A side that {@linkplain Side#counted counts} a value has one more level, where the rows that
+ * lack it are marked:
+ *
+ * <pre>{@code
+ * [{"day": 3, "rows": [{"spinecut.none": {}, "rows": […]}, {"rows": […]}, …]}, …]
+ * }</pre>
+ *
  * <p>Columns keep their names, types and spellings, so an expression means the same in a copy as in
  * its row.
  *
  * @param parts one for each of the definition's sides
  * @param isJoinable whether {@code =} between two keys can't fail, and holds just within a group
- * @param hasRespelledKeys whether the keys are JSON numbers, of which {@code group by} spells some
- *     otherwise, as it does {@code 9.50}
+ * @param respelledKeys a bit for each key that has JSON numbers of which {@code group by} spells
+ *     some otherwise, as it does {@code 9.50}
  */
 public record Projection(
-    Definition definition,
-    boolean isXml,
-    List<Part> parts,
-    boolean isJoinable,
-    boolean hasRespelledKeys) {
+    Definition definition, boolean isXml, List<Part> parts, boolean isJoinable, int respelledKeys) {
   public static final String XML_GROUP = "group";
+
+  /** Marks the rows that lack the counted value. */
+  public static final Column NO_VALUE = new Column("spinecut.none", Column.Kind.PARTIAL);
 
   private static final int FORMAT = 1;
 
@@ -55,16 +63,19 @@ public record Projection(
 
     /** Those that each row has. The key's are only in the group, unless they are named. */
     public List<Column> rowColumns() {
-      return side.named() instanceof ColumnPaths named
-          ? side.withAncestry(named.among(columns))
-          : columns;
+      if (!(side.named() instanceof ColumnPaths named)) {
+        return columns;
+      }
+      List<Column> own = side.isScalar() ? List.of(side.ownColumn()) : List.of();
+      return side.withAncestry(Paths.both(own, named.among(columns)));
     }
 
     /** Throws {@code BAD_PROJECTION} unless the key can be computed from the columns. */
     public List<Column> keyColumns() {
-      return Coverage.columnsOf(this, new ColumnUses())
-          .map(used -> side.isScalar() ? List.of(side.ownColumn()) : only(columns, used))
-          .orElseThrow(Part::badKey);
+      var _ = side.ownersOfCounted();
+      Set<Column> used = Collections.newSetFromMap(new IdentityHashMap<>());
+      side.keys().forEach(it -> used.addAll(Coverage.storedKey(this, it, new ColumnUses()).used()));
+      return only(columns, used);
     }
 
     static RuntimeException badKey() {
@@ -78,6 +89,10 @@ public record Projection(
           .map(it -> new Column(it.name(), it.kind(), only(it.members(), used)))
           .toList();
     }
+  }
+
+  boolean isRespelled(int key) {
+    return (respelledKeys & 1 << key) != 0;
   }
 
   /** Those of all sides. */
@@ -118,7 +133,7 @@ public record Projection(
     }
     out.writeBoolean(isXml);
     out.writeBoolean(isJoinable);
-    out.writeBoolean(hasRespelledKeys);
+    out.writeByte(respelledKeys);
   }
 
   private static Projection read(DataInput in) throws IOException {
@@ -131,6 +146,6 @@ public record Projection(
       parts.add(new Part(side, Column.read(in), Wire.readLong(in)));
     }
     return new Projection(
-        definition, in.readBoolean(), List.copyOf(parts), in.readBoolean(), in.readBoolean());
+        definition, in.readBoolean(), List.copyOf(parts), in.readBoolean(), in.readByte());
   }
 }

@@ -12,7 +12,6 @@ import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.query.projection.Relation.Aggregate;
 import io.spinecut.query.projection.Relation.Keys;
 import io.spinecut.query.projection.Relation.Scan;
-import io.spinecut.tree.VersionNames;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,8 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,17 +33,9 @@ import org.jspecify.annotations.Nullable;
  * condition still meets exactly the rows that it meets in the query.
  */
 public final class ProjectionRewrite {
-  /** No query can write these variables. */
-  private static final String GROUP = "projected group";
-
-  private static final String ROWS = "projected rows";
-
-  /** With more values in one node's set, a query runs twice, and costs more than on the source. */
-  private static final int MOST_IN_SET = 4_096;
-
   private final Projection projection;
   private final Routes routes;
-  private final Coverage coverage = new Coverage(this::read);
+  private final Coverage coverage;
 
   /** In the order in which they are tried for rows that both sides have. */
   private final List<Part> parts;
@@ -59,9 +50,7 @@ public final class ProjectionRewrite {
 
   private final IdentityHashMap<Side, ColumnUses> uses = new IdentityHashMap<>();
 
-  /** Counts of the projection's own keys, which read no row's copy of them. */
-  private final Set<Expr> keyCounts = Collections.newSetFromMap(new IdentityHashMap<>());
-
+  private final Groups groups;
   private final Joins joins;
 
   /** What the query shows the items of. */
@@ -73,7 +62,9 @@ public final class ProjectionRewrite {
     this.projection = projection;
     this.parts = parts;
     routes = new Routes(projection, at);
+    coverage = new Coverage(this::read, List.of(routes.toHolder()));
     joins = new Joins(this, coverage, routes);
+    groups = new Groups(this, coverage, routes, joins);
   }
 
   /** Empty unless the query uses the key, and the projection has all that it reads. */
@@ -85,7 +76,16 @@ public final class ProjectionRewrite {
   record Rewritten(Program query, List<Side> narrowed) {}
 
   static Optional<Rewritten> of(Program query, Projection projection) {
-    Expr body = JoinLoops.asLookups(Inlining.bodyOf(query));
+    return bodiesOf(query).stream().flatMap(it -> of(it, projection).stream()).findFirst();
+  }
+
+  /** The ways to read a query, which mean the same. */
+  static List<Expr> bodiesOf(Program query) {
+    Expr body = Inlining.bodyOf(query);
+    return Stream.of(body, NestedLoops.merged(body)).distinct().map(JoinLoops::asLookups).toList();
+  }
+
+  private static Optional<Rewritten> of(Expr body, Projection projection) {
     if (Ancestry.isRead(body) || hasUnseenSort(body)) {
       return Optional.empty();
     }
@@ -155,11 +155,11 @@ public final class ProjectionRewrite {
   private Expr replaced(Expr expr) {
     return replacements.get(expr) instanceof Supplier<Expr> other
         ? replaced(other.get())
-        : Exprs.map(expr, this::replaced);
+        : Exprs.map(coverage.onCopies(expr), this::replaced);
   }
 
   private @Nullable Shape read(Expr expr, Scope scope) {
-    if (keyCounts.contains(expr)) {
+    if (groups.hasCounted(expr)) {
       return Shape.VALUES;
     }
     if (Total.usedBy(expr) instanceof Total.Use use && isStored(expr, use, scope)) {
@@ -180,8 +180,8 @@ public final class ProjectionRewrite {
         return joins.pairs(flwor, null, scope);
       }
       return partOf(aggregate.keys()) instanceof Part part
-          ? groups(flwor, aggregate, part, scope)
-          : keysByGroup(flwor, aggregate, scope);
+          ? groups.read(flwor, aggregate, part, scope)
+          : null;
     }
     if (Relations.onlyArgument(expr, "count") instanceof Expr.Flwor counted) {
       return joins.pairs(counted, expr, scope);
@@ -231,9 +231,18 @@ public final class ProjectionRewrite {
         it -> coverage.condition(it, scope.at(Ancestry.isRead(it) ? stored : rowsOf(part))));
   }
 
+  void useKey() {
+    usesKey = true;
+  }
+
+  /** The path from the document to all groups. It is complete only once the query has been read. */
+  Expr groups() {
+    return routes.groups(guards);
+  }
+
   /** The steps from the document to what each group has of a side. */
   private List<Expr> toParts(Part part) {
-    return Paths.both(Paths.steps(routes.groups(guards)), routes.toPart(part));
+    return Paths.both(Paths.steps(groups()), routes.toPart(part));
   }
 
   Shape rows(Expr expr, Scan scan, Part part, Scope scope) {
@@ -241,166 +250,6 @@ public final class ProjectionRewrite {
     replacements.put(
         expr, () -> Paths.joined(Paths.both(toParts(part), routes.toRows(part, scan.filters()))));
     return rowsOf(part);
-  }
-
-  private @Nullable Shape groups(Expr.Flwor flwor, Aggregate aggregate, Part part, Scope outer) {
-    // Such a key is bound as a plain number, which is never refused for being a version.
-    Coverage.require(
-        !projection.hasRespelledKeys()
-            || projection.definition().namesInKey().stream().noneMatch(VersionNames::matches));
-    Coverage.require(
-        part.mostRows() <= MOST_IN_SET
-            || Relations.distinctCounts(aggregate, flwor.result()).isEmpty());
-    if (Exprs.contains(
-        flwor, it -> it instanceof Expr.Call call && call.name().matches("median|quantile"))) {
-      // Only a group by has those. It finds each key's rows together, so a group is sent once.
-      usesKey = true;
-      return null;
-    }
-    check(aggregate.keys().scan().filters(), part, outer);
-    Shape rows = rowsOf(part);
-    Shape key = joins.keyOf(part, new Expr.Variable(flwor.position(), GROUP));
-    Scope scope = outer.with(aggregate.variable(), key).inLoop();
-    for (Map.Entry<String, Expr> it : aggregate.values().entrySet()) {
-      Shape value = coverage.bound(it.getKey(), it.getValue(), outer.at(rows));
-      scope = scope.with(it.getKey(), value.from(rows));
-    }
-    usesKey = true;
-    replacements.put(flwor, () -> overGroups(flwor, aggregate, part));
-    return coverage.flwor(aggregate.rest(), flwor.result(), scope, false);
-  }
-
-  private Expr overGroups(Expr.Flwor flwor, Aggregate aggregate, Part part) {
-    int at = flwor.position();
-    Expr group = new Expr.Variable(at, GROUP);
-    Expr rows = new Expr.Variable(at, ROWS);
-    List<Expr> filters = aggregate.keys().scan().filters();
-    List<Clause> clauses = new ArrayList<>();
-    clauses.add(new Clause.For(at, GROUP, null, Paths.joined(toParts(part))));
-    clauses.add(new Clause.Let(at, ROWS, Paths.from(group, routes.toRows(part, filters))));
-    if (!filters.isEmpty()) {
-      clauses.add(new Clause.Where(at, Paths.call("exists", rows)));
-    }
-    Expr key = Paths.from(group, Paths.steps(routes.key(part)));
-    Expr number = new Expr.Path(at, key, Paths.call("number", new Expr.ContextItem(at)));
-    clauses.add(
-        new Clause.Let(
-            at,
-            aggregate.variable(),
-            projection.hasRespelledKeys() ? number : Paths.call("data", key)));
-    new TreeMap<>(aggregate.values())
-        .forEach((name, value) -> {
-          if (Relations.cannotFail(value)) {
-            clauses.add(new Clause.Let(at, name, Paths.from(rows, Paths.steps(value))));
-          } else {
-            // A group by evaluates it, even where nothing uses it.
-            clauses.add(new Clause.Let(at, name, new Expr.SimpleMap(at, rows, value)));
-            clauses.add(new Clause.Where(at, evaluating(new Expr.Variable(at, name))));
-          }
-        });
-    clauses.addAll(aggregate.rest());
-    return new Expr.Flwor(at, clauses, flwor.result());
-  }
-
-  /**
-   * Groups by a second key that only count the projection's keys. Each of those has its own
-   * distinct second keys, so the groups have only to add up.
-   */
-  private @Nullable Shape keysByGroup(Expr.Flwor flwor, Aggregate aggregate, Scope outer) {
-    IdentityHashMap<Expr, Expr> counts = Relations.distinctCounts(aggregate, flwor.result());
-    Scan scan = aggregate.keys().scan();
-    Expr rest = new Expr.Flwor(0, aggregate.rest(), flwor.result());
-    Set<String> members = aggregate.values().keySet();
-    if (counts.isEmpty()
-        || !(partOf(new Keys(scan, counts.values().iterator().next())) instanceof Part part)
-        || !counts.values().stream().allMatch(part.side()::hasKey)
-        || !aggregate.values().values().stream().allMatch(Relations::cannotFail)
-        || Exprs.variables(rest).stream().filter(members::contains).count() != counts.size()
-        || !Collections.disjoint(Inlining.boundIn(rest), members)
-        || aggregate.rest().stream().anyMatch(Clause.GroupBy.class::isInstance)) {
-      return null;
-    }
-    check(scan.filters(), part, outer);
-    Expr second = aggregate.keys().key();
-    boolean followsFromKey = part.side().determines(second);
-    Shape owner =
-        followsFromKey ? Shape.rowsOf(part, part.columns(), new ColumnUses()) : rowsOf(part);
-    var _ = coverage.values(second, outer.at(owner));
-    Coverage.require(!coverage.mayBeTime(second));
-    Expr total = Paths.call("sum", new Expr.Variable(flwor.position(), ROWS));
-    keyCounts.addAll(counts.keySet());
-    counts.keySet().forEach(it -> replacements.put(it, () -> total));
-    usesKey = true;
-    replacements.put(
-        flwor,
-        () ->
-            followsFromKey
-                ? overOwnKeys(flwor, aggregate, part)
-                : overSecondKeys(flwor, aggregate, part));
-    Scope scope = outer.with(aggregate.variable(), Shape.VALUES).inLoop();
-    for (Map.Entry<String, Expr> it : aggregate.values().entrySet()) {
-      Shape rows = rowsOf(part);
-      scope = scope.with(it.getKey(), coverage.of(it.getValue(), outer.at(rows)).several());
-    }
-    return coverage.flwor(aggregate.rest(), flwor.result(), scope, false);
-  }
-
-  /** Where the second key is computed from the first, a group has only one. */
-  private Expr overOwnKeys(Expr.Flwor flwor, Aggregate aggregate, Part part) {
-    int at = flwor.position();
-    Expr group = new Expr.Variable(at, GROUP);
-    Expr rows = Paths.joined(routes.toRows(part, aggregate.keys().scan().filters()));
-    Expr groups = Paths.joined(Paths.filtered(toParts(part), List.of(Paths.call("exists", rows))));
-    Expr keyed = new Expr.Filter(at, group, Paths.call("exists", routes.key(part)));
-    List<Clause> clauses =
-        List.of(
-            new Clause.For(at, GROUP, null, groups),
-            new Clause.Let(at, ROWS, Paths.call("count", keyed)),
-            new Clause.Let(
-                at, aggregate.variable(), Paths.from(group, List.of(aggregate.keys().key()))),
-            new Clause.GroupBy(at, List.of(aggregate.variable())));
-    return new Expr.Flwor(at, Paths.both(clauses, aggregate.rest()), flwor.result());
-  }
-
-  /** It fails if a row lacks a second key, whose group would be lost, or has several. */
-  private Expr overSecondKeys(Expr.Flwor flwor, Aggregate aggregate, Part part) {
-    int at = flwor.position();
-    Expr group = new Expr.Variable(at, GROUP);
-    Expr second = aggregate.keys().key();
-    List<Expr> rows = routes.toRows(part, aggregate.keys().scan().filters());
-    Expr isOdd =
-        new Expr.Comparison(
-            at, Expr.Relation.NOT_EQUAL, true, Paths.call("count", second), number(at, "1"));
-    if (Exprs.namesNodes(second) && !projection.isXml()) {
-      Expr isNull =
-          new Expr.Comparison(
-              at,
-              Expr.Relation.EQUAL,
-              true,
-              Paths.call("json-type", second),
-              new Expr.StringLiteral(at, "null"));
-      isOdd = new Expr.Or(at, isOdd, isNull);
-    }
-    Expr divisor =
-        new Expr.If(
-            at,
-            Paths.call("exists", Paths.joined(Paths.filtered(rows, List.of(isOdd)))),
-            number(at, "0"),
-            number(at, "1"));
-    Expr check =
-        Paths.call(
-            "boolean",
-            new Expr.Arithmetic(at, Expr.Operator.INTEGER_DIVIDE, number(at, "1"), divisor));
-    Expr keyed = new Expr.Filter(at, group, Paths.call("exists", routes.key(part)));
-    Expr values = Paths.from(Paths.from(group, rows), Paths.steps(second));
-    List<Clause> clauses =
-        List.of(
-            new Clause.For(
-                at, GROUP, null, Paths.joined(Paths.filtered(toParts(part), List.of(check)))),
-            new Clause.Let(at, ROWS, Paths.call("count", keyed)),
-            new Clause.For(at, aggregate.variable(), null, Paths.call("distinct-values", values)),
-            new Clause.GroupBy(at, List.of(aggregate.variable())));
-    return new Expr.Flwor(at, Paths.both(clauses, aggregate.rest()), flwor.result());
   }
 
   private static Expr number(int at, String digits) {

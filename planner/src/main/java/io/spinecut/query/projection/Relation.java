@@ -49,10 +49,11 @@ sealed interface Relation {
   /**
    * A FLWOR expression up to its first {@code group by}.
    *
-   * @param variable the key's
+   * @param keys its key is an array if there are several
+   * @param variables the keys'
    * @param values what each other variable is from a row
    * @param rest the clauses on the groups
    */
-  record Aggregate(Keys keys, String variable, Map<String, Expr> values, List<Clause> rest)
+  record Aggregate(Keys keys, List<String> variables, Map<String, Expr> values, List<Clause> rest)
       implements Relation {}
 }

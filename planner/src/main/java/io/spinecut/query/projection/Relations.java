@@ -12,9 +12,9 @@ import io.spinecut.query.projection.Relation.Loop;
 import io.spinecut.query.projection.Relation.Scan;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads expressions as {@link Relation}s. Each method gives null for one of another form. */
@@ -26,7 +26,7 @@ final class Relations {
   }
 
   /** It moves the condition of {@code (a/b)[c]} to the step. */
-  private static List<Expr> steps(Expr expr) {
+  static List<Expr> steps(Expr expr) {
     if (expr instanceof Expr.Filter(_, Expr base, Expr test) && Coverage.isCondition(test)) {
       List<Expr> steps = steps(base);
       return steps.getLast() instanceof Expr.Step
@@ -85,7 +85,7 @@ final class Relations {
   }
 
   /** A condition on the key's own value becomes one on its row. */
-  private static Keys keys(Scan scan, List<Expr> onward) {
+  static Keys keys(Scan scan, List<Expr> onward) {
     if (!(onward.getLast() instanceof Expr.Step last) || last.predicates().isEmpty()) {
       return new Keys(scan, Paths.normalized(Paths.joined(onward)));
     }
@@ -205,11 +205,11 @@ final class Relations {
                 && Paths.fromRow(value, values) instanceof Expr fromRow ->
             values.put(name, fromRow);
         case Clause.GroupBy(_, List<String> names)
-            when names.size() == 1 && values.get(names.getFirst()) instanceof Expr key -> {
-          values.remove(names.getFirst());
+            when values.keySet().containsAll(names) && Set.copyOf(names).size() == names.size() -> {
+          Expr key = Side.keyOf(names.stream().map(values::remove).toList());
           return new Aggregate(
               new Keys(new Scan(scan.rows(), filters), key),
-              names.getFirst(),
+              names,
               values,
               clauses.subList(at + 1, clauses.size()));
         }
@@ -223,24 +223,6 @@ final class Relations {
 
   private static boolean mentions(List<Expr> exprs, String variable) {
     return exprs.stream().anyMatch(it -> Exprs.variables(it).contains(variable));
-  }
-
-  /** Each count of a group's distinct values, by identity, and what those are from a row. */
-  static IdentityHashMap<Expr, Expr> distinctCounts(Aggregate aggregate, Expr result) {
-    IdentityHashMap<Expr, Expr> counts = new IdentityHashMap<>();
-    var _ =
-        Exprs.contains(
-            new Expr.Flwor(0, aggregate.rest(), result),
-            it -> {
-              if (distinctlyCounted(it) instanceof Expr values
-                  && Paths.steps(values).getFirst() instanceof Expr.Variable(_, String name)
-                  && aggregate.values().containsKey(name)
-                  && Paths.fromRow(values, aggregate.values()) instanceof Expr value) {
-                counts.put(it, value);
-              }
-              return false;
-            });
-    return counts;
   }
 
   /** What {@code count(distinct-values(…))} counts. */

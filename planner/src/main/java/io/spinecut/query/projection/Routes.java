@@ -28,10 +28,32 @@ record Routes(Projection projection, int at) {
 
   /** From there to its rows that pass some predicates. */
   List<Expr> toRows(Part part, List<Expr> predicates) {
-    List<Expr> steps = new ArrayList<>(List.of(Paths.child(at, projection.rowsName(), List.of())));
-    if (!projection.isXml()) {
-      steps.add(Paths.child(at, "_", List.of()));
+    return Paths.both(
+        part.side().counted() == null ? List.of() : toChildren(), toOwnRows(part, predicates));
+  }
+
+  /** From there to a node for each counted value that one of those rows has. */
+  List<Expr> toValues(Part part, List<Expr> predicates) {
+    List<Expr> tests = new ArrayList<>();
+    if (!predicates.isEmpty()) {
+      tests.add(Paths.call("exists", Paths.joined(toOwnRows(part, predicates))));
     }
+    tests.add(Paths.call("not", Projection.NO_VALUE.step(at)));
+    return Paths.filtered(toChildren(), tests);
+  }
+
+  private List<Expr> toChildren() {
+    Expr rows = Paths.child(at, projection.rowsName(), List.of());
+    return projection.isXml() ? List.of(rows) : List.of(rows, Paths.child(at, "_", List.of()));
+  }
+
+  /** From a scalar row's value to what has its other columns. */
+  Expr toHolder() {
+    return new Expr.Step(at, Axis.PARENT, ((Expr.Step) toChildren().getLast()).test(), List.of());
+  }
+
+  private List<Expr> toOwnRows(Part part, List<Expr> predicates) {
+    List<Expr> steps = toChildren();
     // What a scalar row takes along is beside its value.
     List<Expr> above = predicates.stream().takeWhile(Ancestry::isRead).toList();
     return Paths.filtered(
@@ -39,13 +61,23 @@ record Routes(Projection projection, int at) {
         predicates.subList(above.size(), predicates.size()));
   }
 
-  /** From there to its key. The rows without one have a part without its columns. */
+  /** From a part to its first key. The rows without one have a part without its columns. */
   Expr key(Part part) {
-    List<Expr> steps = new ArrayList<>(toOwnValue(part));
-    if (!(part.side().key() instanceof Expr.ContextItem)) {
-      steps.addAll(Paths.steps(part.side().key()));
+    return key(part, 0);
+  }
+
+  /** Beside another key, a null is stored like any value. */
+  Expr key(Part part, int index) {
+    List<Key> keys = part.side().keys();
+    Expr key = Coverage.storedKey(part, keys.get(index), new ColumnUses()).fromPart();
+    if (keys.size() == 1 || projection.isXml() || keys.get(index).kind() != Key.Kind.NODE) {
+      return key;
     }
-    return Paths.joined(steps);
+    Expr type = Paths.call("json-type", new Expr.ContextItem(at));
+    Expr isPresent =
+        new Expr.Comparison(
+            at, Expr.Relation.NOT_EQUAL, true, type, new Expr.StringLiteral(at, "null"));
+    return new Expr.Filter(at, key, isPresent);
   }
 
   /** From a row to the rows of a side that have its key, and pass some predicates. */

@@ -10,37 +10,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Some rows and their key. A projection has one side, or the two of a join. */
 public final class Side {
-  private static final String STRING_FUNCTIONS =
-      """
-      string concat substring substring-before substring-after normalize-space upper-case \
-      lower-case translate replace xs:string format-date format-dateTime\
-      """;
-  private static final String NUMBER_FUNCTIONS =
-      """
-      string-length number abs floor ceiling round hash count xs:integer xs:decimal \
-      year-from-date year-from-dateTime to-unix-time\
-      """;
-
-  /** What a key's values are. Computed ones sort as they group, since none has a time zone. */
-  public enum KeyKind {
-    /** A node's value, which may be of any JSON type. */
-    NODE,
-    STRING,
-    NUMBER
-  }
+  private static final String COUNTING = "distinct-values";
+  private static final int MOST_KEYS = 6;
 
   private final Expr rows;
   private final Expr bareRows;
   private final @Nullable Ancestry ancestry;
   private final Expr key;
-  private final KeyKind keyKind;
+  private final List<Key> keys;
+  private final @Nullable Key counted;
   private final @Nullable ColumnPaths named;
 
   /**
    * Throws {@code BAD_PROJECTION}.
    *
    * @param rows a path of names from the root
-   * @param key starts at a row
+   * @param key starts at a row. Several are written {@code [a, b]}, and the last may then be {@code
+   *     distinct-values(c)}
    */
   Side(Expr rows, Expr key) {
     List<Expr> steps = Paths.steps(rows);
@@ -52,12 +38,20 @@ public final class Side {
     this.rows = ancestry == null ? path : ancestry.rows();
     bareRows = ancestry == null ? path : ancestry.bareRows();
     this.key = Paths.normalized(key);
-    keyKind = kindOf(Paths.steps(this.key).getLast());
+    List<Expr> all = membersOf(this.key);
+    if (all.isEmpty() || all.size() > MOST_KEYS) {
+      throw Definition.refusal("a side has 1 to " + MOST_KEYS + " keys");
+    }
+    counted =
+        all.size() > 1 && Relations.onlyArgument(all.getLast(), COUNTING) instanceof Expr value
+            ? new Key(value)
+            : null;
+    keys = all.stream().limit(all.size() - (counted == null ? 0 : 1)).map(Key::new).toList();
     ColumnPaths columns = ColumnPaths.of(last.predicates());
     if (columns == null || !isPathOfNames(Paths.steps(bareRows))) {
       throw badRows();
     }
-    named = last.predicates().isEmpty() || Paths.readsOwnValue(this.key) ? null : columns;
+    named = isScalar() ? columns.onlyReaches() : last.predicates().isEmpty() ? null : columns;
     if (!hasDistinctNames()) {
       throw Definition.refusal("two of its columns would have one name, so leave one out");
     }
@@ -68,16 +62,39 @@ public final class Side {
 
   private Side(Side like, @Nullable Ancestry ancestry, @Nullable ColumnPaths named) {
     this.ancestry = ancestry;
-    this.named = like.isScalar() ? null : named;
+    this.named = like.isScalar() && named != null ? named.onlyReaches() : named;
     rows = ancestry == null ? like.rows : ancestry.rows();
     bareRows = like.bareRows;
     key = like.key;
-    keyKind = like.keyKind;
+    keys = like.keys;
+    counted = like.counted;
+  }
+
+  private static List<Expr> membersOf(Expr key) {
+    return key instanceof Expr.ArrayConstructor several ? several.members() : List.of(key);
+  }
+
+  /** Some keys as one expression. */
+  static Expr keyOf(List<Expr> keys) {
+    return keys.size() == 1
+        ? keys.getFirst()
+        : new Expr.ArrayConstructor(keys.getFirst().position(), keys, List.of());
+  }
+
+  /** The key of a side whose groups nest their rows once more, under a value. */
+  static Expr keyCounting(Expr key, Expr value) {
+    return keyOf(Paths.both(membersOf(key), List.of(Paths.call(COUNTING, value))));
   }
 
   /** The names of totals and of what is taken along are digests. */
   private boolean hasDistinctNames() {
-    List<Column> added = withAncestry(totals().stream().map(it -> it.column(false)).toList());
+    List<Column> added =
+        withAncestry(
+            Paths.both(
+                totals().stream().map(it -> it.column(false)).toList(),
+                named == null
+                    ? List.of()
+                    : named.reaches().stream().map(it -> it.column(false)).toList()));
     return added.stream().map(Column::name).distinct().count() == added.size();
   }
 
@@ -86,23 +103,7 @@ public final class Side {
         "the rows are a path from the root, such as //post. Predicates only name columns, of the rows and of one earlier step: //thread[@lang]//post[score]");
   }
 
-  private static KeyKind kindOf(Expr last) {
-    return switch (last) {
-      case Expr.Step _, Expr.ContextItem _ -> KeyKind.NODE;
-      case Expr.Call call when isAmong(call, STRING_FUNCTIONS) -> KeyKind.STRING;
-      case Expr.Call call when isAmong(call, NUMBER_FUNCTIONS) -> KeyKind.NUMBER;
-      case Expr.Arithmetic _ -> KeyKind.NUMBER;
-      default ->
-          throw Definition.refusal(
-              "the key is a path from a row, or a string or a number that is made from one");
-    };
-  }
-
-  private static boolean isAmong(Expr.Call call, String names) {
-    return List.of(names.split(" ")).contains(call.name());
-  }
-
-  private static boolean isPathOfNames(List<Expr> steps) {
+  static boolean isPathOfNames(List<Expr> steps) {
     return steps.getFirst() instanceof Expr.Root
         && steps.getLast() instanceof Expr.Step last
         && (last.test().kind() == NodeKind.ELEMENT || last.test().kind() == NodeKind.ATTRIBUTE)
@@ -122,8 +123,29 @@ public final class Side {
     return Spelling.of(key);
   }
 
-  public KeyKind keyKind() {
-    return keyKind;
+  /** Those of its groups. */
+  public List<Key> keys() {
+    return keys;
+  }
+
+  /** The value under which a group's rows are nested once more, if any. */
+  public @Nullable Key counted() {
+    return counted;
+  }
+
+  /** Whether it has all of its rows' narrow columns. */
+  public boolean isWide() {
+    return named == null && !isScalar();
+  }
+
+  /** Whether none of its rows can lie inside another. */
+  boolean isFlat() {
+    return !Paths.descends(Paths.steps(bareRows));
+  }
+
+  /** Those of its rows and of its keys. */
+  public List<Reach> reaches() {
+    return (named == null ? keyPaths() : named.plus(keyPaths())).reaches();
   }
 
   /** Whether the key is computed from a row's own value. Such a row is copied whole. */
@@ -161,11 +183,27 @@ public final class Side {
   /** Those that its key is computed from. Throws {@code BAD_PROJECTION} if it needs more. */
   public ColumnPaths keyPaths() {
     var uses = new ColumnUses();
-    var any = new Projection.Part(this, Column.forNamesIn(new Program(List.of(), key)), 0);
-    if (Coverage.columnsOf(any, uses).isEmpty()) {
-      throw Projection.Part.badKey();
+    for (Key it : keys) {
+      var _ = Coverage.storedKey(imagined(), it, uses);
     }
     return uses.paths();
+  }
+
+  /**
+   * The paths from the root that the counted value goes back to. Throws {@code BAD_PROJECTION}
+   * unless it could be a key.
+   */
+  public List<String> ownersOfCounted() {
+    var uses = new ColumnUses();
+    if (counted != null) {
+      var _ = Coverage.storedKey(imagined(), counted, uses);
+    }
+    return uses.paths().reaches().stream().flatMap(it -> it.owners().stream()).toList();
+  }
+
+  private Projection.Part imagined() {
+    List<Column> named = Column.forNamesIn(new Program(List.of(), key));
+    return new Projection.Part(this, Paths.both(named, List.of(Reach.ANY)), 0);
   }
 
   Side naming(ColumnPaths columns) {
@@ -174,10 +212,14 @@ public final class Side {
 
   /** With the columns of both, which are of one {@link #family}. */
   Side plus(Side other) {
+    ColumnPaths both =
+        named != null && other.named != null
+            ? named.plus(other.named)
+            : !isScalar() ? null : named == null ? other.named : named;
     return new Side(
         this,
         ancestry == null || other.ancestry == null ? null : ancestry.plus(other.ancestry),
-        named == null || other.named == null ? null : named.plus(other.named));
+        both);
   }
 
   public boolean hasRowsOf(Side other) {
@@ -189,8 +231,9 @@ public final class Side {
     return Spelling.of(rows) + (named == null ? "" : named);
   }
 
+  /** That of its groups. */
   Expr key() {
-    return key;
+    return keyOf(keys.stream().map(Key::expr).toList());
   }
 
   /** Whether a query's path has its rows, and reads no more of an ancestor than they take along. */
@@ -202,22 +245,7 @@ public final class Side {
 
   /** Whether a query's expression, which starts at a row, is the key. */
   boolean hasKey(Expr expr) {
-    return Paths.areSame(Paths.normalized(expr), key);
-  }
-
-  /** Whether it is a string that is computed from the key, and from nothing else of a row. */
-  boolean determines(Expr expr) {
-    return !isScalar() && expr instanceof Expr.Call && readsOnlyKey(expr);
-  }
-
-  private boolean readsOnlyKey(Expr expr) {
-    return hasKey(expr)
-        || expr instanceof Expr.StringLiteral
-        || expr instanceof Expr.NumberLiteral
-        || (expr instanceof Expr.Call call
-            && isAmong(call, STRING_FUNCTIONS)
-            && !call.arguments().isEmpty()
-            && call.arguments().stream().allMatch(this::readsOnlyKey));
+    return Paths.areSame(Paths.normalized(expr), key());
   }
 
   /** The same for all spellings that differ only in spaces, brackets and abbreviations. */

@@ -23,6 +23,9 @@ final class Spelling {
       case Expr.SimpleMap(_, Expr left, Expr right) -> both(left, "!", right);
       case Expr.Filter(_, Expr base, Expr test) -> "(" + of(base) + ")" + predicates(List.of(test));
       case Expr.Sequence sequence -> "(" + list(sequence.items()) + ")";
+      case Expr.ArrayConstructor array -> "[" + list(array.members()) + "]";
+      case Expr.SetOperation _ when Reach.ownersIn(expr) instanceof Expr owners ->
+          ". intersect " + of(owners);
       case Expr.Call call -> call.name() + "(" + list(call.arguments()) + ")";
       case Expr.Negation negation -> "-" + operand(negation.operand());
       case Expr.Arithmetic(_, var operator, Expr left, Expr right) ->
@@ -84,6 +87,9 @@ final class Spelling {
 
   private static String step(Expr.Step step) {
     NodeTest test = step.test();
+    if (step.axis() == Axis.PARENT && test.equals(NodeTest.ANY)) {
+      return "..";
+    }
     String axis =
         switch (step.axis()) {
           case CHILD -> "";

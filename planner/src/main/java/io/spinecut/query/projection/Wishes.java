@@ -5,6 +5,7 @@ import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
+import io.spinecut.query.projection.DistinctCount.Way;
 import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.query.projection.Relation.Aggregate;
 import io.spinecut.query.projection.Relation.Join;
@@ -12,10 +13,12 @@ import io.spinecut.query.projection.Relation.Keys;
 import io.spinecut.query.projection.Relation.Lookup;
 import io.spinecut.query.projection.Relation.Scan;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +33,9 @@ public final class Wishes {
 
   private final Map<String, Side> sides = new LinkedHashMap<>();
 
+  /** For groups that count distinct values. A later one is for rows that have several each. */
+  private final List<List<Side>> counting = new ArrayList<>();
+
   private Wishes() {}
 
   /**
@@ -40,7 +46,11 @@ public final class Wishes {
    */
   public static List<Definition> of(Program query, Predicate<Program> isPlannable) {
     var wishes = new Wishes();
-    wishes.collect(JoinLoops.asLookups(Inlining.bodyOf(query)));
+    ProjectionRewrite.bodiesOf(query).forEach(wishes::collect);
+    List<Definition> counting = serving(wishes.counting.stream(), query, isPlannable);
+    if (!counting.isEmpty()) {
+      return counting;
+    }
     List<Side> sides = wishes.sides.values().stream().limit(MOST_SIDES).toList();
     Stream<List<Side>> pairs =
         IntStream.range(0, sides.size())
@@ -57,8 +67,14 @@ public final class Wishes {
         .flatMap(it -> ProjectionRewrite.of(query, it).stream())
         .filter(it -> isPlannable.test(it.query()))
         .flatMap(it -> defined(it.narrowed()))
+        .sorted(Comparator.comparing(Wishes::copiesFromAfar))
         .limit(MOST_WISHES)
         .toList();
+  }
+
+  /** Such a build is dearer, and likelier to find the copies too long. */
+  private static boolean copiesFromAfar(Definition definition) {
+    return definition.sides().stream().anyMatch(it -> !it.reaches().isEmpty());
   }
 
   private static Stream<Definition> defined(List<Side> sides) {
@@ -73,7 +89,7 @@ public final class Wishes {
   static Stream<Projection> imagined(List<Side> sides, Program query) {
     List<Column> columns =
         Paths.both(
-            Column.forNamesIn(query),
+            Paths.both(Column.forNamesIn(query), List.of(Reach.ANY)),
             Stream.concat(Total.allIn(Inlining.bodyOf(query)), RowOrder.totals())
                 .map(it -> it.column(true))
                 .toList());
@@ -83,11 +99,14 @@ public final class Wishes {
           definition.sides().stream()
               .map(it ->
                   new Part(
-                      it, it.withAncestry(it.isScalar() ? List.of(it.ownColumn()) : columns), 1))
+                      it,
+                      it.withAncestry(it.isScalar() ? List.of(it.ownColumn(), Reach.ANY) : columns),
+                      1))
               .toList();
       parts.forEach(Part::keyColumns);
-      boolean isJoinable = sides.getFirst().keyKind() != Side.KeyKind.NUMBER;
-      return Stream.of(new Projection(definition, true, parts, isJoinable, false));
+      List<Key> keys = sides.getFirst().keys();
+      boolean isJoinable = keys.size() == 1 && keys.getFirst().kind() != Key.Kind.NUMBER;
+      return Stream.of(new Projection(definition, true, parts, isJoinable, 0));
     } catch (SpinecutException _) {
       return Stream.empty();
     }
@@ -96,11 +115,7 @@ public final class Wishes {
   private void collect(Expr expr) {
     if (expr instanceof Expr.Flwor flwor) {
       if (Relations.aggregate(flwor) instanceof Aggregate aggregate) {
-        // Where a group's distinct values are counted, those are mostly the many.
-        Relations.distinctCounts(aggregate, flwor.result()).values().stream()
-            .sorted(Comparator.comparingInt(Expr::position))
-            .forEach(it -> add(new Keys(aggregate.keys().scan(), it)));
-        add(aggregate.keys());
+        addGroups(aggregate.keys(), DistinctCount.allIn(flwor, aggregate));
       }
       if (Relations.join(flwor) instanceof Join join) {
         add(join.left().keys());
@@ -126,6 +141,46 @@ public final class Wishes {
       scan.filters().forEach(it -> addSemiJoined(it, scan));
     }
     Exprs.operands(expr).forEach(this::collect);
+  }
+
+  /** A group by has at most one key a row, or else fails. */
+  private void addGroups(Keys keys, List<DistinctCount> counts) {
+    if (!(sideOf(keys.scan(), keys.key()).orElse(null) instanceof Side plain)) {
+      return;
+    }
+    List<Side> own = new ArrayList<>();
+    List<Side> deeper = new ArrayList<>();
+    for (DistinctCount count : counts) {
+      for (Way way : count.ways()) {
+        if (!maySelectSeveral(way.value())) {
+          sideOf(way.keys().scan(), way.sideKey())
+              .ifPresent(it -> (way.equals(count.ways().getFirst()) ? own : deeper).add(it));
+        }
+      }
+    }
+    if (own.size() > 1) {
+      counting.add(own.subList(0, 2));
+    }
+    own.forEach(it -> counting.add(List.of(it)));
+    // The deepest rows have one value for certain, so they must be among the few wishes.
+    Stream.of(deeper.stream().limit(1), deeper.reversed().stream().limit(1))
+        .flatMap(it -> it)
+        .distinct()
+        .forEach(it -> counting.add(List.of(plain, it)));
+    own.forEach(it -> sides.merge(it.family(), it, Side::plus));
+    sides.merge(plain.family(), plain, Side::plus);
+  }
+
+  private static boolean maySelectSeveral(Expr value) {
+    return isPlainlySeveral(Paths.steps(value)) || hasCondition(value);
+  }
+
+  private static boolean hasCondition(Expr path) {
+    return Exprs.contains(
+        path,
+        it ->
+            it instanceof Expr.Step step
+                && step.predicates().stream().anyMatch(Coverage::isCondition));
   }
 
   /** The values of a loop's row that something is equal to. */
@@ -160,12 +215,7 @@ public final class Wishes {
 
     for (int at = 0; at < all.size(); at++) {
       Keys keys = all.get(at);
-      if (!Exprs.contains(
-              keys.key(),
-              it ->
-                  it instanceof Expr.Step step
-                      && step.predicates().stream().anyMatch(Coverage::isCondition))
-          && (at >= all.size() - 2 || endsInSeveral(keys.scan()))) {
+      if (!hasCondition(keys.key()) && (at >= all.size() - 2 || endsInSeveral(keys.scan()))) {
         add(keys);
       }
     }
@@ -189,13 +239,19 @@ public final class Wishes {
   }
 
   private void add(Keys keys) {
+    if (!isPlainlySeveral(Paths.steps(keys.key()))) {
+      sideOf(keys.scan(), keys.key()).ifPresent(it -> sides.merge(it.family(), it, Side::plus));
+    }
+  }
+
+  /** Empty if no projection can have it. */
+  private static Optional<Side> sideOf(Scan scan, Expr key) {
     try {
-      var side = new Side(keys.scan().rows(), keys.key());
-      if (!isPlainlySeveral(Paths.steps(keys.key()))) {
-        sides.merge(side.family(), side, Side::plus);
-      }
+      var side = new Side(scan.rows(), key);
+      var _ = side.family();
+      return Optional.of(side);
     } catch (SpinecutException _) {
-      // No projection can have it.
+      return Optional.empty();
     }
   }
 }

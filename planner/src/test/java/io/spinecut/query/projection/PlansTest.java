@@ -54,12 +54,16 @@ class PlansTest {
           sum(for $q in //q return count(//p[ref = $q/@id])) ~ //p[.], //q[.] ~ ref, @id
           for $p in //t[@lang = 'en']//p group by $k := $p/@u return $k ~ //t[@lang]//p[.] ~ @u
           count(distinct-values(//t[z > 1 and .//b]/p/@u)) ~ //t[.//b][z]/p[.] ~ @u
-          for $p in //p group by $d := $p/day return count(distinct-values($p/@u)) ~ //p[day] ~ @u
+          for $p in //p group by $d := $p/day return count(distinct-values($p/@u)) ~ //p[.] ~ [day, distinct-values(@u)]
           for $p in //p group by $k := $p/@u return median($p/n) ~ //p[@u][n] ~ @u
           count(distinct-values(//p[o][o/a/b > 1][l/_/c]/u)) ~ //p[l][o/a/b] ~ u
           count(distinct-values(//p[o = 'a'][o/a]/u)) ~ //p[o] ~ u
           for $p in //p group by $k := $p/@u return count($p//b) ~ //p[count(.//b)] ~ @u
-          for $p in //p group by $k := substring($p/u, 2) return count(distinct-values($p/u)) ~ //p[.] ~ u
+          for $p in //p group by $k := substring($p/u, 2) return count(distinct-values($p/u)) ~ //p[.] ~ [substring(u, 2), distinct-values(u)]
+          for $p in //p group by $a := $p/u, $b := $p/v return count($p) ~ //p[.] ~ [u, v]
+          for $p in //p[../@n > 1] group by $k := $p//u return $k ~ //p[../@n] ~ .//u
+          for $t in /a/t, $p in $t/p group by $k := $t/@u return sum($p/n) ~ /a/t/p[n] ~ ../@u
+          for $t in //t[n > 1] group by $k := $t/@u return count(distinct-values($t/p[ok]/@v)) ~ //t[n], //t/p[ok][../n] ~ @u, [../@u, distinct-values(@v)]
           count(//p[o/a][ref = //q[b]/@id]) ~ //p[o/a], //q[b] ~ ref, @id
           """)
   void aQueryWantsItsRowsByItsKey(String query, String rows, String key) {
@@ -73,6 +77,7 @@ class PlansTest {
       textBlock =
           """
           count(//p[n > 1])
+          for $p in //p group by $k := $p/@u return avg($p/../n)
           for $p in //p[2] group by $k := $p/@u return $k
           for $p in //p group by $k := $p/@u return $p
           for $p in //p group by $k := $p/@u return count($p/..)
@@ -82,7 +87,7 @@ class PlansTest {
           count(distinct-values(/json/_[line/_[qty > 5]]/rs/_/u))
           let $k := 10 return for $r in //p let $y := $k * $r/z group by $k := $r/u return sum($y)
           count(//p[number(n) = //q/number(n)])
-          count(distinct-values(//t[count(.//b[c]) > 1]/p/@u))
+          count(distinct-values(//t[count(.//b[c]) > 1]//p/@u))
           count(distinct-values(//p[spinecut.0/a]/@u))
           let $q := //q/@id for $p in //p[ref = $q] group by $k := $p/ref return count($q)
           """)
@@ -168,7 +173,7 @@ class PlansTest {
   void versionsThatAreNumbersAreLeftToTheSourceIfTheyWouldBeRespelled() {
     String query = "for $r in //p group by $k := $r/app_version order by $k return $k";
     Projection plain = imagined(wanted(query).getFirst(), query);
-    assertThat(plan(query, new Projection(plain.definition(), true, plain.parts(), true, true)))
+    assertThat(plan(query, new Projection(plain.definition(), true, plain.parts(), true, 1)))
         .isEmpty();
   }
 
@@ -182,7 +187,7 @@ class PlansTest {
             .map(it -> new Part(it.side(), it.columns(), parts.indexOf(it) < sides ? 2 : 1))
             .toList(),
         true,
-        false);
+        0);
   }
 
   @ParameterizedTest

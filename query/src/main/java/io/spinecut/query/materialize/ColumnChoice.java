@@ -5,6 +5,7 @@ import io.spinecut.query.projection.Column;
 import io.spinecut.query.projection.ColumnPaths;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection.Part;
+import io.spinecut.query.projection.Reach;
 import io.spinecut.query.projection.Side;
 import io.spinecut.query.projection.Total;
 import io.spinecut.tree.error.SpinecutException;
@@ -57,7 +58,8 @@ final class ColumnChoice {
         first.hasRowsOf(last)
             && first.isScalar() == last.isScalar()
             && first.named() == null
-            && last.named() == null;
+            && last.named() == null
+            && first.reaches().equals(last.reaches());
     Inquirer once = inquirer.remembering();
     List<List<Column>> all = new ArrayList<>();
     for (Side side : definition.sides()) {
@@ -81,12 +83,49 @@ final class ColumnChoice {
     if (side.ancestry() instanceof Ancestry ancestry) {
       requireCarriable(rows, ancestry);
     }
-    if (side.named() instanceof ColumnPaths named) {
-      List<Column> columns = new ArrayList<>(named(rows, named.plus(side.keyPaths())));
+    List<Column> columns = new ArrayList<>();
+    if (side.isScalar()) {
+      columns.addAll(own(rows, side.ownColumn()));
+    } else if (side.named() instanceof ColumnPaths named) {
+      columns.addAll(named(rows, named.plus(side.keyPaths())));
       named.totals().forEach(it -> columns.add(it.column(isDisjoint(rows, it))));
-      return side.withAncestry(List.copyOf(columns));
+    } else {
+      columns.addAll(below(rows, 1));
     }
-    return side.withAncestry(side.isScalar() ? own(rows, side.ownColumn()) : below(rows, 1));
+    side.reaches().forEach(it -> columns.add(reached(rows, it)));
+    side.ownersOfCounted().forEach(this::requireApart);
+    return side.withAncestry(List.copyOf(columns));
+  }
+
+  private void requireApart(String path) {
+    if (nest("(" + path + ")")) {
+      throw Definition.refusal("some of (%s) lie inside others".formatted(path));
+    }
+  }
+
+  private Column reached(String rows, Reach reach) {
+    reach.owners().forEach(this::requireApart);
+    for (String passed : reach.passed()) {
+      if (!areObjects(rows + "/" + passed)) {
+        throw Definition.refusal(passed + " isn't always an object");
+      }
+    }
+    String nodes = rows + "/" + reach.path();
+    String counts = "%s/count(%s)".formatted(rows, reach.path());
+    boolean hasChildren = inquirer.holds("exists(%s/*)".formatted(nodes));
+    Column column = reach.column(inquirer.holds("max(%s) > 1".formatted(counts)));
+    if ((hasChildren && nest(nodes))
+        || inquirer.holds(
+            "avg(%1$s) * (%2$d + avg(%3$s)) > %4$d or max(%3$s) > %5$d"
+                .formatted(
+                    counts,
+                    BYTES_PER_NODE,
+                    bytesOf(nodes, hasChildren),
+                    MOST_MEAN_NAMED_BYTES,
+                    MOST_BYTES))) {
+      throw tooWide(reach.path());
+    }
+    return column;
   }
 
   private boolean isDisjoint(String rows, Total total) {
@@ -152,8 +191,8 @@ final class ColumnChoice {
 
   private void requireCarriable(String rows, Ancestry ancestry) {
     String ancestors = "(" + ancestry.ancestorsText() + ")";
-    if (!ancestry.mayNest() && nest(ancestors)) {
-      throw Definition.refusal("some of %s lie inside others".formatted(ancestors));
+    if (!ancestry.mayNest()) {
+      requireApart(ancestry.ancestorsText());
     }
     for (Ancestry.Carried carried : ancestry.carried()) {
       left--;

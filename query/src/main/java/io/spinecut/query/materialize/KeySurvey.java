@@ -1,7 +1,9 @@
 package io.spinecut.query.materialize;
 
 import io.spinecut.query.projection.Definition;
+import io.spinecut.query.projection.Key;
 import io.spinecut.query.projection.Side;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -9,11 +11,11 @@ import java.util.stream.Collectors;
 /**
  * What a projection relies on about its keys.
  *
- * @param holdsNumbers whether they are JSON numbers
- * @param respellsNumbers whether any of those is written otherwise than it prints
+ * @param numbers a bit for each key of a group whose values are JSON numbers
+ * @param respelled the same if any of those is written otherwise than it prints
  * @param isJoinable whether none is a time, or may be NaN, which is one group but equals nothing
  */
-record KeySurvey(boolean holdsNumbers, boolean respellsNumbers, boolean isJoinable) {
+record KeySurvey(int numbers, int respelled, boolean isJoinable) {
   /** What begins like this may equal another spelling, or fail beside one. */
   private static final String MAY_BE_TIME = "^\\s*[+\\-]?\\d{4,}-\\d\\d?-\\d";
 
@@ -26,39 +28,65 @@ record KeySurvey(boolean holdsNumbers, boolean respellsNumbers, boolean isJoinab
       group by $all := 1 return [count($size), max($size)]\
       """;
 
+  /** One side's key. */
+  private record Keyed(String rows, Key key) {}
+
   /** It throws where there can be no projection. */
   static KeySurvey of(Definition definition, boolean isXml, Inquirer inquirer) {
     List<Side> sides = definition.sides();
-    Side.KeyKind kind = sides.getFirst().keyKind();
+    int numbers = 0;
+    int respelled = 0;
+    int count = sides.getFirst().keys().size();
+    boolean isJoinable = count == 1;
+    for (Side side : sides) {
+      if (side.counted() instanceof Key key) {
+        var _ = of(List.of(new Keyed(side.rowsText(), key)), isXml, inquirer);
+      }
+    }
+    for (int at = 0; at < count; at++) {
+      List<Keyed> keys = new ArrayList<>();
+      for (Side side : sides) {
+        keys.add(new Keyed(side.rowsText(), side.keys().get(at)));
+      }
+      KeySurvey one = of(keys, isXml, inquirer);
+      numbers |= one.numbers << at;
+      respelled |= one.respelled << at;
+      isJoinable &= one.isJoinable;
+    }
+    if (!isJoinable && definition.isJoin()) {
+      throw Definition.refusal("a join has one key a side, which can't be a date or a time");
+    }
+    return new KeySurvey(numbers, respelled, isJoinable);
+  }
+
+  private static KeySurvey of(List<Keyed> sides, boolean isXml, Inquirer inquirer) {
+    Key.Kind kind = sides.getFirst().key.kind();
     String nodes =
         sides.stream()
-            .map(it -> "(%s)/(%s)".formatted(it.rowsText(), it.keyText()))
+            .map(it -> "(%s)/(%s)".formatted(it.rows, it.key.text()))
             .collect(Collectors.joining(" | ", "(", ")[json-type(.) != 'null']"));
-    String type = isXml || kind != Side.KeyKind.NODE ? "string" : typeOf(nodes, inquirer);
+    String type = isXml || kind != Key.Kind.NODE ? "string" : typeOf(nodes, inquirer);
     boolean holdsNumbers = type.equals("number");
     boolean respells =
         holdsNumbers
             && inquirer.holds("exists(%s[string(.) != string(number(.))])".formatted(nodes));
     boolean isJoinable =
-        kind != Side.KeyKind.NUMBER
+        kind != Key.Kind.NUMBER
             && (holdsNumbers || sides.stream().noneMatch(it -> mayHoldTimes(it, isXml, inquirer)));
-    if (!isJoinable && sides.size() > 1) {
-      throw Definition.refusal("a join's keys can't be dates or times");
-    }
     if (respells && sides.size() > 1) {
       requireOneSpelling(nodes, "$row", "string($row)", inquirer);
     }
     // Grouping is dear, and any other keys are equal just if they are written alike.
-    if (kind == Side.KeyKind.NODE && (respells || !isJoinable || !SCALARS.contains(type))) {
-      for (Side side : sides) {
+    if (kind == Key.Kind.NODE && (respells || !isJoinable || !SCALARS.contains(type))) {
+      for (Keyed side : sides) {
         requireOneSpelling(
-            side.rowsText(),
-            "$row/(" + side.keyText() + ")",
-            Listing.writtenKey("$row", side, isXml),
+            side.rows,
+            "$row/(" + side.key.text() + ")",
+            Listing.writtenKey(side.key, isXml),
             inquirer);
       }
     }
-    return new KeySurvey(holdsNumbers, respells, isJoinable);
+    return new KeySurvey(holdsNumbers ? 1 : 0, respells ? 1 : 0, isJoinable);
   }
 
   private static String typeOf(String nodes, Inquirer inquirer) {
@@ -82,9 +110,9 @@ record KeySurvey(boolean holdsNumbers, boolean respellsNumbers, boolean isJoinab
     }
   }
 
-  private static boolean mayHoldTimes(Side side, boolean isXml, Inquirer inquirer) {
+  private static boolean mayHoldTimes(Keyed side, boolean isXml, Inquirer inquirer) {
     return inquirer.holds(
         "exists(for $row in (%s) where matches(%s, '%s') return 1)"
-            .formatted(side.rowsText(), Listing.writtenKey("$row", side, isXml), MAY_BE_TIME));
+            .formatted(side.rows, Listing.writtenKey(side.key, isXml), MAY_BE_TIME));
   }
 }

@@ -2,19 +2,24 @@ package io.spinecut.query.materialize;
 
 import io.spinecut.query.projection.Ancestry;
 import io.spinecut.query.projection.Column;
+import io.spinecut.query.projection.Key;
 import io.spinecut.query.projection.Projection;
 import io.spinecut.query.projection.Projection.Part;
+import io.spinecut.query.projection.Reach;
 import io.spinecut.query.projection.Side;
 import io.spinecut.query.projection.Total;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The queries that give each side's rows and stand-ins, by sort keys that also put them in order
- * with the others'. Each row has its key as written, the digit of its side if there are two, and
- * then the {@link #cells}.
+ * with the others'. Each row has its keys as written, the digit of its side if there are two, the
+ * value that its side counts if it has one, and then the {@link #cells}.
  */
 record Listing(Projection projection) {
   /** The cell of a partial column that is there. */
@@ -24,13 +29,13 @@ record Listing(Projection projection) {
   private static final String NOTHING = "$row[count(.) = 0.5]/string()";
 
   /** The key of a row, unless it is null. */
-  static String presentKey(String row, Side side, boolean isXml) {
-    String key = row + "/(" + side.keyText() + ")";
-    return side.keyKind() != Side.KeyKind.NODE || isXml ? key : key + "[json-type(.) != 'null']";
+  private static String presentKey(Key key, boolean isXml) {
+    String text = "$row/(" + key.text() + ")";
+    return key.kind() != Key.Kind.NODE || isXml ? text : text + "[json-type(.) != 'null']";
   }
 
-  static String writtenKey(String row, Side side, boolean isXml) {
-    return presentKey(row, side, isXml) + (side.keyKind() == Side.KeyKind.NODE ? "/string()" : "");
+  static String writtenKey(Key key, boolean isXml) {
+    return presentKey(key, isXml) + (key.kind() == Key.Kind.NODE ? "/string()" : "");
   }
 
   List<String> cells(Part part) {
@@ -43,14 +48,31 @@ record Listing(Projection projection) {
       String text = projection.isXml() ? "concat('<%2$s>', %1$s, '</%2$s>')" : "string(%s)";
       return "$row/" + text.formatted(total, total.columnName());
     }
+    if (reachOf(side, at) instanceof Reach reach) {
+      String copies = cell(reach.onwardText(), at.column(), "%s", projection.isXml());
+      return "$row/%s/(%s)".formatted(reach.upText(), copies);
+    }
     if (at.column().equals(Ancestry.STAND_IN)) {
       return NOTHING;
     }
     if (side.ancestry() instanceof Ancestry ancestry && Ancestry.isReserved(at.path())) {
       return cellOfAncestor("$row/" + ancestry.fromRowText(), ancestry, at);
     }
+    if (Ancestry.isReserved(at.path())) {
+      return PRESENT;
+    }
     String path = "$row" + (side.isScalar() ? "" : "/" + at.path());
     return cell(path, at.column(), "%s", projection.isXml());
+  }
+
+  /** Null unless it is the member that has a reach's copies. */
+  private static @Nullable Reach reachOf(Side side, Column.Located at) {
+    return !Ancestry.isReserved(at.path())
+        ? null
+        : side.reaches().stream()
+            .filter(it -> at.path().startsWith(it.columnName() + "/"))
+            .findFirst()
+            .orElse(null);
   }
 
   /**
@@ -76,7 +98,9 @@ record Listing(Projection projection) {
     Column.all(part.columns())
         .forEach(at -> {
           boolean isOwn =
-              !Ancestry.isReserved(at.path()) || part.side().totalIn(at.column()) != null;
+              !Ancestry.isReserved(at.path())
+                  || part.side().totalIn(at.column()) != null
+                  || reachOf(part.side(), at) != null;
           cells.put(cell(part, at), isOwn ? NOTHING : cellOfAncestor("$row", ancestry, at));
         });
     return List.copyOf(cells.values());
@@ -108,25 +132,34 @@ record Listing(Projection projection) {
   }
 
   /**
-   * @param ofNumbers whether the keys are JSON numbers
+   * @param numbers a bit for each key whose values are JSON numbers
    */
-  List<String> texts(int index, boolean ofNumbers) {
+  List<String> texts(int index, int numbers) {
     Part part = projection.parts().get(index);
     Side side = part.side();
     boolean isXml = projection.isXml();
-    String written = writtenKey("$row", side, isXml);
-    String order = ofNumbers ? presentKey("$row", side, isXml) + "/number()" : written;
-    String digit = projection.parts().size() == 1 ? "" : ", '" + index + "'";
-    if (!(side.ancestry() instanceof Ancestry ancestry)) {
-      return List.of(text(side.rowsText(), order + digit, written + digit, cells(part)));
+    List<String> written = side.keys().stream().map(it -> writtenKey(it, isXml)).toList();
+    List<String> order = new ArrayList<>(written);
+    for (int at = 0; at < order.size(); at++) {
+      if ((numbers & 1 << at) != 0) {
+        order.set(at, presentKey(side.keys().get(at), isXml) + "/number()");
+      }
     }
+    String digit = projection.parts().size() == 1 ? "" : ", '" + index + "'";
+    String value = side.counted() instanceof Key key ? ", " + writtenKey(key, isXml) : "";
+    String keys = String.join(", ", order) + digit;
+    String head = String.join(", ", written) + digit + value;
+    if (!(side.ancestry() instanceof Ancestry ancestry)) {
+      return List.of(text(side.rowsText(), keys + value, head, cells(part)));
+    }
+    String none = String.join(", ", Collections.nCopies(written.size(), NOTHING)) + digit;
     // A group takes the columns of its key from its first row, which a stand-in lacks.
     return List.of(
-        text(side.rowsText(), order + digit + ", 'a'", written + digit, cells(part)),
+        text(side.rowsText(), keys + ", 'a'" + value, head, cells(part)),
         text(
             standIns(ancestry),
-            NOTHING + digit + ", 'b'",
-            NOTHING + digit,
+            none + ", 'b'",
+            none + (value.isEmpty() ? "" : ", " + NOTHING),
             cellsOfStandIn(part, ancestry)));
   }
 

@@ -42,11 +42,11 @@ public record ProjectionPlan(Projection projection, List<Query> listings) {
     }
     var projection =
         new Projection(
-            definition, isXml, List.copyOf(parts), survey.isJoinable(), survey.respellsNumbers());
+            definition, isXml, List.copyOf(parts), survey.isJoinable(), survey.respelled());
     return new ProjectionPlan(
         projection,
         IntStream.range(0, parts.size())
-            .mapToObj(at -> new Listing(projection).texts(at, survey.holdsNumbers()))
+            .mapToObj(at -> new Listing(projection).texts(at, survey.numbers()))
             .flatMap(List::stream)
             .map(text -> Subtrees.allDeclaring(Query.parse(text), declaring))
             .toList());
@@ -63,6 +63,6 @@ public record ProjectionPlan(Projection projection, List<Query> listings) {
         projection.isXml(),
         List.copyOf(parts),
         projection.isJoinable(),
-        projection.hasRespelledKeys());
+        projection.respelledKeys());
   }
 }

@@ -3,8 +3,8 @@ package io.spinecut.query.materialize;
 import io.spinecut.formats.source.Output;
 import io.spinecut.formats.xml.XmlWriter;
 import io.spinecut.query.projection.Column;
+import io.spinecut.query.projection.Key;
 import io.spinecut.query.projection.Projection;
-import io.spinecut.query.projection.Side;
 import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.CellKind;
 import io.spinecut.results.rows.Cells;
@@ -17,14 +17,33 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spells one stretch of the rows of a {@link ProjectionPlan#listings} as what lies inside the
- * projection's root. Stretches can be spelled apart, since each needs only the key before it.
+ * projection's root. Stretches can be spelled apart, since each needs only the row before it.
  */
 public final class ProjectionText {
   /** A column, with the index of its cell. */
   private record Field(Column column, int cell, List<Field> members) {}
 
-  /** The columns of one side's rows, and those of its key. */
-  private record Fields(List<Field> row, List<Field> key) {}
+  /** The columns of one side's rows and of its key, and whether it has a level for a value. */
+  private record Fields(List<Field> row, List<Field> key, boolean counts) {}
+
+  /** The latest row's value of a key. */
+  private static final class Latest {
+    private final Buffer value = new Buffer(64);
+    private boolean isMissing;
+
+    /** Returns whether it has changed. */
+    boolean take(Cells key) {
+      boolean wasMissing = isMissing;
+      isMissing = key.kind() == CellKind.EMPTY;
+      if (isMissing == wasMissing
+          && Arrays.equals(value.bytes(), 0, value.size(), key.bytes(), key.start(), key.end())) {
+        return false;
+      }
+      value.clear();
+      value.put(key);
+      return true;
+    }
+  }
 
   private final boolean isXml;
   private final String rowsName;
@@ -34,22 +53,26 @@ public final class ProjectionText {
   private final GroupSizes sizes = new GroupSizes();
   private final Slice[] values;
   private final boolean[] isPresent;
-  private final Buffer lastKey = new Buffer(64);
+  private final Latest[] keys;
+  private final Latest counted = new Latest();
   private boolean inGroup;
-  private boolean lacksKey;
   private int side;
+  private int depthAtStart;
 
   public ProjectionText(Projection projection, OutputStream text) {
     isXml = projection.isXml();
     rowsName = projection.rowsName();
-    keyIsNode = projection.parts().getFirst().side().keyKind() == Side.KeyKind.NODE;
+    List<Key> defined = projection.parts().getFirst().side().keys();
+    keyIsNode = defined.getFirst().kind() == Key.Kind.NODE;
+    keys = defined.stream().map(_ -> new Latest()).toArray(Latest[]::new);
     var listing = new Listing(projection);
     sides =
         projection.parts().stream()
             .map(it ->
                 new Fields(
                     fields(listing, it, "", it.rowColumns()),
-                    fields(listing, it, "", it.keyColumns())))
+                    fields(listing, it, "", it.keyColumns()),
+                    it.side().counted() != null))
             .toList();
     values =
         Stream.generate(Slice::new)
@@ -77,21 +100,32 @@ public final class ProjectionText {
     return Column.all(projection.columns()).mapToLong(it -> it.column().name().length() + 4).sum();
   }
 
-  /** How many elements or brackets are open around a row. */
-  public int depth() {
-    return (isXml ? 1 : 2) + sides.size() - 1;
+  /** How many elements or brackets are open around the latest row. */
+  private int depth() {
+    int levels = sides.get(side).counts ? 2 : 1;
+    return inGroup ? (isXml ? 1 : 2) * levels + sides.size() - 1 : 0;
+  }
+
+  /** How many more elements or brackets the stretch has opened than closed. */
+  public int descent() {
+    return depth() - depthAtStart;
   }
 
   /** Takes note of a row that an earlier stretch has. */
   public void skip(Cells row) {
-    var _ = takeKey(row.next());
+    var _ = takeKeys(row);
     side = sideOf(row);
+    if (sides.get(side).counts) {
+      var _ = counted.take(row.next());
+    }
+    depthAtStart = depth();
   }
 
   public void write(Cells row) {
     boolean follows = inGroup;
-    boolean isNewKey = takeKey(row.next());
+    boolean isNewKey = takeKeys(row);
     int next = sideOf(row);
+    boolean isNewValue = sides.get(next).counts && counted.take(row.next());
     for (int at = 0; row.hasNext(); at++) {
       isPresent[at] = row.next().kind() != CellKind.EMPTY;
       values[at].set(row.bytes(), row.start(), row.end());
@@ -108,10 +142,14 @@ public final class ProjectionText {
       closePart();
       out.write(isXml ? "" : ",");
       openPart(next);
+    } else if (isNewValue) {
+      closeValue();
+      out.write(isXml ? "" : ",");
+      openValue();
     } else if (!isXml) {
       out.write(',');
     }
-    sizes.addRows(side, lacksKey ? 0 : 1);
+    sizes.addRows(side, lacksKey() ? 0 : 1);
     List<Field> rowFields = sides.get(side).row;
     if (isXml) {
       writeElement(rowsName, rowFields);
@@ -124,24 +162,24 @@ public final class ProjectionText {
   public GroupSizes finish(boolean isLast) {
     if (isLast) {
       closeGroup();
+      inGroup = false;
     }
     out.drain();
     return sizes;
   }
 
   /** Returns whether it begins a group. */
-  private boolean takeKey(Cells key) {
-    boolean isMissing = key.kind() == CellKind.EMPTY;
-    if (inGroup
-        && isMissing == lacksKey
-        && Arrays.equals(lastKey.bytes(), 0, lastKey.size(), key.bytes(), key.start(), key.end())) {
-      return false;
+  private boolean takeKeys(Cells row) {
+    boolean isNew = !inGroup;
+    for (Latest key : keys) {
+      isNew |= key.take(row.next());
     }
     inGroup = true;
-    lacksKey = isMissing;
-    lastKey.clear();
-    lastKey.put(key);
-    return true;
+    return isNew;
+  }
+
+  private boolean lacksKey() {
+    return keys.length == 1 && keys[0].isMissing;
   }
 
   private int sideOf(Cells row) {
@@ -159,7 +197,7 @@ public final class ProjectionText {
   /** A null groups with a missing key, so their group has neither. */
   private void openPart(int next) {
     side = next;
-    List<Field> key = keyIsNode && lacksKey ? List.of() : sides.get(side).key;
+    List<Field> key = keyIsNode && lacksKey() ? List.of() : sides.get(side).key;
     if (isXml) {
       writeStartAndContent(partName(), key);
     } else {
@@ -169,6 +207,27 @@ public final class ProjectionText {
       out.write('{');
       out.write(writeMembers(key) ? ",\"" : "\"").write(rowsName).write("\":[");
     }
+    if (sides.get(side).counts) {
+      openValue();
+    }
+  }
+
+  private void openValue() {
+    String none = Projection.NO_VALUE.name();
+    if (isXml) {
+      out.write('<').write(rowsName).write('>').write(counted.isMissing ? "<" + none + "/>" : "");
+    } else {
+      out.write(counted.isMissing ? "{\"" + none + "\":{},\"" : "{\"");
+      out.write(rowsName).write("\":[");
+    }
+  }
+
+  private void closeValue() {
+    if (isXml) {
+      out.write("</").write(rowsName).write('>');
+    } else {
+      out.write("]}");
+    }
   }
 
   private String partName() {
@@ -176,6 +235,9 @@ public final class ProjectionText {
   }
 
   private void closePart() {
+    if (sides.get(side).counts) {
+      closeValue();
+    }
     if (isXml) {
       out.write("</").write(partName()).write('>');
     } else {

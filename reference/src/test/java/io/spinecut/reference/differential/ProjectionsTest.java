@@ -87,7 +87,8 @@ class ProjectionsTest {
 
   private static Grammar grammar(KeyedRecords records, boolean isXml, List<String> key) {
     return new Grammar(
-        List.of("keyed.grammar", "keyed-joins.grammar", "keyed-pairs.grammar"),
+        List.of(
+            "keyed.grammar", "keyed-groups.grammar", "keyed-joins.grammar", "keyed-pairs.grammar"),
         Map.of(),
         Map.of(
             "rows",
@@ -124,6 +125,10 @@ class ProjectionsTest {
         "ancestors",
         "lets",
         "totals",
+        "several-keys",
+        "distinct-in-groups",
+        "reaches",
+        "nested-loops",
         "by-second-key"
       })
   void theProjectionsThatAQueryWantsGiveTheSameAnswers(String kind) {
