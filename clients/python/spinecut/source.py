@@ -31,6 +31,9 @@ _FORMATS = {
     ".tsv": "csv",
     ".parquet": "parquet",
 }
+_MARKER = re.compile(
+    r"_SUCCESS|_(common_)?metadata|_(started|committed)_(vacuum)?\d+|\..+\.crc|.*_\$folder\$"
+)
 _COMPRESSED = (".gz", ".bz2", ".xz", ".zst", ".zstd")
 
 
@@ -123,11 +126,17 @@ def open_sources(
 ) -> Source | Form:
     """What can be read only once is first copied to a file, which `cleanup` deletes."""
     if isinstance(given, (list, tuple)):
-        return Form([_open(each, cleanup) for each in given])
+        data = [each for each in given if not _is_marker(each)]
+        return Form([_open(each, cleanup) for each in data or given])
     source = _open(given, cleanup)
     # Only a form takes the name along.
     is_table = (format or source.format).lower() in ("csv", "parquet")
     return Form([source]) if is_table and _partitioned(source.name) else source
+
+
+def _is_marker(given: Content) -> bool:
+    """Whether it is a file that Spark or Hadoop leaves beside its output, and holds no rows."""
+    return isinstance(given, (str, os.PathLike)) and bool(_MARKER.fullmatch(Path(given).name))
 
 
 def _partitioned(name: str) -> str:

@@ -15,6 +15,7 @@ import pandas as pd
 from spinecut import Client, SpinecutError
 
 from .cluster import LAUNCHER, cluster
+from .test_launcher import spinecut
 
 
 class SourcesTest(unittest.TestCase):
@@ -35,6 +36,31 @@ class SourcesTest(unittest.TestCase):
         self.assertEqual(version.skipped_lines.first, ((str(first), 3),))
         self.assertIn(version, self.client.documents())
         self.assertEqual(self.client.scalar("tables", "sum(/json/_/n)"), 11)
+
+    def test_the_markers_of_a_spark_job_are_passed_over(self) -> None:
+        pd.DataFrame({"n": [1, 2]}).to_parquet(self.folder / "part-0.parquet")
+        pd.DataFrame({"n": [4]}).to_parquet(self.folder / "_late.parquet")
+        (self.folder / "_SUCCESS").touch()
+        (self.folder / ".part-0.parquet.crc").write_bytes(b"crc\0\0\0\2\0")
+        files = [str(each) for each in sorted(self.folder.iterdir())]
+        self.client.ingest("spark", files)
+        spinecut("ingest", "spark", *files, "--append")
+        self.assertEqual(self.client.scalar("spark", "sum(/json/_/n)"), 14)
+        self.assertEqual(spinecut("eval", *files, "sum(/json/_/n)"), b"7\n")
+
+    def test_a_binary_format_is_named(self) -> None:
+        for source, advice in (
+            (b"ORC\x11\0\0\n\x06", "is ORC.*convert it to Parquet"),
+            (b"Obj\1\x04\x16avro.schema", "is Avro"),
+            (b"PAR1\x15\x04", "give --format parquet"),
+        ):
+            with self.assertRaisesRegex(SpinecutError, f"UNKNOWN_FORMAT.*{advice}"):
+                self.client.ingest("binary", source)
+        self.client.ingest("binary", b"ORC\tn\na\t1\n", format="csv")
+
+    def test_the_first_append_is_told_how_to_begin(self) -> None:
+        with self.assertRaisesRegex(SpinecutError, "without --append.*--if-version 0"):
+            self.client.ingest("nightly", b"1", format="jsonl", append=True)
 
     def test_the_launcher_gives_each_conversion_the_modules_that_it_needs(self) -> None:
         (self.folder / "t.CSV").write_text("n\n1\n")

@@ -116,6 +116,9 @@ final class ObjectStoreTest {
               .mapToObj(i -> put("many/" + i + ".jsonl", rows(10 * i, 10)))
               .toList();
       var _ = put("many/_SUCCESS", "");
+      var _ = put("job/_SUCCESS", "");
+      var _ = put("job/.part-0.jsonl.crc", "crc");
+      trial.assertSame("job/", List.of(put("job/part-0.jsonl", rows(0, 2))));
       String below = put("many/z/1.jsonl", rows(0, 1));
       trial.assertSame("many/*.jsonl", files);
       trial.assertSame("odd +/*", List.of(put("odd +/a b+é%41.jsonl", rows(0, 1))));

@@ -127,7 +127,8 @@ final class EvalCommand extends BaseCommand {
         .print(query.givesScalar());
   }
 
-  private LocalDocument ingest(SourceOptions input, List<Path> files) throws IOException {
+  private LocalDocument ingest(SourceOptions input, List<Path> given) throws IOException {
+    List<Path> files = SourceOptions.withoutMarkers(given);
     Reading reading = input.reading(files);
     IngestOptions options =
         IngestOptions.of(reading.stored())

@@ -121,7 +121,7 @@ final class IngestCommand extends ClientCommand {
     }
     DocumentVersion saved;
     try (Meter meter = Meter.ofBytes(terminal)) {
-      saved = isFetched() ? fetch(meter) : sendFiles(given.stream().map(Path::of).toList(), meter);
+      saved = isFetched() ? fetch(meter) : sendFiles(meter);
     }
     SkippedReport.of(saved.skippedLines()).forEach(terminal.err()::println);
     if (!saved.columns().isEmpty()) {
@@ -156,7 +156,8 @@ final class IngestCommand extends ClientCommand {
         fetched -> meter.update(fetched, source.size().orElse(Meter.UNKNOWN), ""));
   }
 
-  private DocumentVersion sendFiles(List<Path> files, Meter meter) throws IOException {
+  private DocumentVersion sendFiles(Meter meter) throws IOException {
+    List<Path> files = SourceOptions.withoutMarkers(given.stream().map(Path::of).toList());
     Path file = files.getLast();
     if (!file.equals(SourceOptions.STANDARD_INPUT)
         && Files.notExists(file)

@@ -1,5 +1,6 @@
 package io.spinecut.cli.command;
 
+import io.spinecut.formats.input.JobMarkers;
 import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Source;
@@ -54,6 +55,12 @@ final class SourceOptions {
   @Mixin TableFlags table = new TableFlags();
 
   static final Path STANDARD_INPUT = Path.of("-");
+
+  /** A shell's glob brings Spark's markers along. One that is all there is was meant. */
+  static List<Path> withoutMarkers(List<Path> files) {
+    List<Path> data = files.stream().filter(it -> !JobMarkers.isMarker(it.toString())).toList();
+    return data.isEmpty() ? files : data;
+  }
 
   static List<ConvertedSource.Named> open(List<Path> files, Terminal terminal) throws IOException {
     if (Collections.frequency(files, STANDARD_INPUT) > 1) {

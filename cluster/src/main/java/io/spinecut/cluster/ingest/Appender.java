@@ -161,7 +161,18 @@ record Appender(
   }
 
   private Version latest(String document) {
-    return services.peers().catalog().resolve(document, Conventions.LATEST, Duration.ZERO);
+    try {
+      return services.peers().catalog().resolve(document, Conventions.LATEST, Duration.ZERO);
+    } catch (SpinecutException e) {
+      if (!e.code().equals("NO_SUCH_DOCUMENT")) {
+        throw e;
+      }
+      throw new SpinecutException(
+          e.kind(),
+          e.code(),
+          "There is no document named '%s' to append to. Store its first version without --append; with --if-version 0, that never replaces one."
+              .formatted(document));
+    }
   }
 
   private void checkFit(Version base, Format format) {

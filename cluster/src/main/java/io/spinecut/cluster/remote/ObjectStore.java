@@ -1,5 +1,6 @@
 package io.spinecut.cluster.remote;
 
+import io.spinecut.formats.input.JobMarkers;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import java.io.ByteArrayInputStream;
@@ -115,7 +116,8 @@ final class ObjectStore implements Server {
     for (boolean more = true; more && files.size() <= most; ) {
       var page = patience.persist(source, () -> page(source, request.build()));
       for (S3Object object : page.contents()) {
-        if (!object.key().endsWith("/") && matches(glob, object.key())) {
+        boolean isData = !object.key().endsWith("/") && !JobMarkers.isMarker(object.key());
+        if (isData && matches(glob, object.key())) {
           files.add(
               file("s3://" + address.bucket + "/" + object.key(), object.eTag(), object.size()));
         }

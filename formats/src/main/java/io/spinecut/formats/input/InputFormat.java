@@ -50,14 +50,16 @@ public enum InputFormat {
 
   /** The same for files that must agree. It is XML if there are none. */
   public static InputFormat ofFileNames(List<String> names) {
-    List<InputFormat> formats = names.stream().map(InputFormat::ofFileName).distinct().toList();
-    if (formats.size() > 1) {
-      throw SpinecutException.invalid(
-          "DIFFERENT_ROOTS",
-          "the files need one format, but are named as %s and %s; if they have one, give --format"
-              .formatted(formats.get(0), formats.get(1)));
+    InputFormat format = names.isEmpty() ? XML : ofFileName(names.getFirst());
+    for (String name : names) {
+      if (ofFileName(name) != format) {
+        throw SpinecutException.invalid(
+            "DIFFERENT_ROOTS",
+            "the files need one format, but %s is taken for %s and %s for %s; if they have one, give --format"
+                .formatted(names.getFirst(), format, name, ofFileName(name)));
+      }
     }
-    return formats.isEmpty() ? XML : formats.getFirst();
+    return format;
   }
 
   @Override

@@ -41,6 +41,7 @@ public final class Encodings {
 
   /** What a byte-order mark, or a first character two bytes wide, settles; otherwise null. */
   public static @Nullable Charset marked(byte[] head) {
+    BinaryFormats.refuse(head);
     byte[] first = Arrays.copyOf(head, 8);
     if (head.length >= 4 && (first[0] | first[1]) * (first[2] | first[3]) == 0) {
       throw unsupported("the source is in UTF-32, or isn't text");
