@@ -17,3 +17,11 @@ A hidden document gives `NO_SUCH_DOCUMENT`, as a missing one does. `ClusterAcces
 
 Expiry is checked by the coordinator's clock, and not in the catalog, whose log must replay the same at any time. A token that expires doesn't count as the admin's that must remain.
 Limits are refused until every node runs this release, since an older coordinator would admit the token and pass over them.
+
+## Reading some and writing others
+
+An analyst who saved a result needed the role `write` on a glob that also covered its source, and so could remove that. A token now has a second glob, of what it may change.
+
+- What it may change it may also read. An append's errors, an update's counts and `--under` all tell of the content, so a name that could only be written would be no secret.
+- The check is in `Guard`, for every route of the role `write` that has a document in its path. The first idea was to use the one function that reads a name to store under, but removal, retention, purge and projections read theirs as a query does, and would have stayed open.
+- Both globs are part of the owner. Otherwise a narrow token could commit or abort an upload that a wider one of the same user had begun, since those routes name no document.

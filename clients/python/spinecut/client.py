@@ -20,6 +20,7 @@ from typing import TYPE_CHECKING, BinaryIO, Literal, cast, TypeVar
 from urllib.parse import quote, urlencode
 
 from .activity import Activity, crc32c
+from .admin import Administration
 from .answers import (
     Json,
     Node,
@@ -646,6 +647,11 @@ class Client:
     def _ticket(self) -> str:
         """Makes a change safe to send again."""
         return str(self._cluster.send(Request("GET", "/v1/ticket"))["ticket"])
+
+    @property
+    def admin(self) -> Administration:
+        """Tokens, and other users' queries."""
+        return Administration(self._cluster, self._ticket)
 
     def status(self) -> Json:
         """The cluster's health, as the API gives it."""

@@ -380,6 +380,10 @@ public final class SpinecutClient {
     return new BackupTarget(transport, target, _ -> {});
   }
 
+  public Administration admin() {
+    return new Administration(this);
+  }
+
   public ClusterStatus status() {
     return new ClusterStatus(transport.call(new Request("GET", "status")));
   }

@@ -1,5 +1,7 @@
 package io.spinecut.tree;
 
+import java.util.Arrays;
+
 /** Patterns for documents' names, in which {@code *} is any characters and {@code ?} is one. */
 public final class NameGlob {
   private NameGlob() {}
@@ -25,6 +27,11 @@ public final class NameGlob {
       }
     }
     return glob.substring(at).chars().allMatch(it -> it == '*');
+  }
+
+  /** Whether the name matches one of several globs, which commas separate. */
+  public static boolean matchesAny(String globs, String name) {
+    return Arrays.stream(globs.split(",", -1)).anyMatch(glob -> matches(glob, name));
   }
 
   /** What every name that matches starts with. */

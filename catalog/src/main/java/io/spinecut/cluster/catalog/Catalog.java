@@ -378,6 +378,12 @@ public interface Catalog extends AutoCloseable {
   List<QueryEntry> recentQueries(String user);
 
   /**
+   * All users' running queries and the most recent of the others, newest first. Each has only its
+   * heading and the beginning of its text.
+   */
+  List<QueryEntry> everyonesQueries();
+
+  /**
    * Stores a token by its hash, as {@code security.Tokens.hash} gives it. A hash that is already
    * known returns its token unchanged, so a revoked one stays revoked.
    */
@@ -388,8 +394,11 @@ public interface Catalog extends AutoCloseable {
   /** Likewise, with the user, the role and any limits of {@code grant}. */
   Token addToken(Token grant, String hash);
 
-  /** Revokes for good. Refuses with {@code NO_SUCH_TOKEN} or {@code LAST_ADMIN_TOKEN}. */
-  Token revokeToken(String tokenId);
+  /**
+   * Revokes for good, cancels the running queries that the token submitted, and returns their users
+   * and IDs. Refuses with {@code NO_SUCH_TOKEN} or {@code LAST_ADMIN_TOKEN}.
+   */
+  List<QueryEntry> revokeToken(String tokenId);
 
   List<Token> tokens();
 

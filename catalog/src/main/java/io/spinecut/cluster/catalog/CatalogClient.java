@@ -468,14 +468,19 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
+  public List<QueryEntry> everyonesQueries() {
+    return recentQueries("");
+  }
+
+  @Override
   public Token addToken(Token grant, String hash) {
     var token = grant.toBuilder().setHash(ByteString.fromHex(hash));
     return send(command().setAddToken(token)).getTokens(0);
   }
 
   @Override
-  public Token revokeToken(String tokenId) {
-    return send(command().setRevokeToken(tokenId)).getTokens(0);
+  public List<QueryEntry> revokeToken(String tokenId) {
+    return send(command().setRevokeToken(tokenId)).getQueriesList();
   }
 
   @Override

@@ -70,6 +70,7 @@ final class EveryCommand {
     ask("remove { document: 'conditional%s' number: 1 }", round);
     askAgainAfterAWeek("conditional" + round);
     wantRows("conditional" + round);
+    revokeUnderQueries("conditional" + round);
     project("projected" + round);
     restore("restored" + round);
     purge("projected" + round);
@@ -143,6 +144,19 @@ final class EveryCommand {
     catalog.pin(query(prefix + "rows", document), LEASE, rows);
     catalog.record(USER, prefix + "rows", bytes("1"), LEASE);
     catalog.pin(query(prefix + "unanswered rows", document), LEASE, rows);
+  }
+
+  private void revokeUnderQueries(String document) {
+    String id = catalog.addToken(USER, Token.Role.READ, Tokens.hash(document)).getId();
+    String pin =
+        "pin { query { user: '%s' id: '%s' document: '%s' text: '1' token_id: '%s' } lease_millis: 9 }";
+    send(pin.formatted(USER, prefix + "answered first", document, id));
+    catalog.record(USER, prefix + "answered first", bytes("1"), LEASE);
+    send(pin.formatted(USER, prefix + "revoked", document, id));
+    catalog.recentQueries("");
+    catalog.revokeToken(id);
+    send(pin.formatted(USER, prefix + "too late", document, id));
+    catalog.recentQueries("");
   }
 
   private void tellOfScatteredIds() {

@@ -1,5 +1,8 @@
 package io.spinecut.cli.command;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.option.ByteSize;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
@@ -11,10 +14,16 @@ import picocli.CommandLine.Option;
 
 @Command(
     description = "List the documents, or your recent queries.",
-    footer = {"  spinecut ls", "  spinecut ls --queries"})
+    footer = {"  spinecut ls", "  spinecut ls --queries", "  spinecut ls --queries --all"})
 final class ListCommand extends ClientCommand {
   @Option(names = "--queries", description = "List your recent queries, newest first.")
   boolean queries;
+
+  @Option(names = "--all", description = "For admins: everyone's running and recent queries.")
+  boolean all;
+
+  @Option(names = "--user", paramLabel = "USER", description = "For admins: this user's queries.")
+  @Nullable String user;
 
   @Option(names = "--json", description = "Print the API's reply.")
   boolean json;
@@ -25,7 +34,14 @@ final class ListCommand extends ClientCommand {
 
   @Override
   protected void run() throws IOException {
-    JsonObject reply = client().call(new Request("GET", queries ? "queries" : "documents"));
+    if (isOfOthers() && !queries) {
+      throw new UsageException("--all and --user go with --queries");
+    }
+    Request request =
+        isOfOthers()
+            ? new Request("GET", "admin", "queries").parameter("user", user)
+            : new Request("GET", queries ? "queries" : "documents");
+    JsonObject reply = client().call(request);
     if (json) {
       terminal.println(reply.toString());
     } else {
@@ -44,9 +60,15 @@ final class ListCommand extends ClientCommand {
             .formatted(each.text("document"), each.count("keepVersions")));
   }
 
-  private static TextTable queryTable(JsonObject reply) {
-    return TextTable.of(
-        reply.objects("queries"), "id", "state", "document", "version", "submitted", "query");
+  private boolean isOfOthers() {
+    return all || user != null;
+  }
+
+  private TextTable queryTable(JsonObject reply) {
+    List<JsonObject> listed = reply.objects("queries");
+    return isOfOthers()
+        ? TextTable.of(listed, "id", "user", "state", "document", "version", "submitted", "query")
+        : TextTable.of(listed, "id", "state", "document", "version", "submitted", "query");
   }
 
   private static TextTable documentTable(JsonObject reply) {

@@ -4,11 +4,10 @@ import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.client.JsonObject;
-import io.spinecut.client.Request;
+import io.spinecut.client.Administration;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,19 +27,25 @@ final class TokenCommands extends Documented {
 
   @Command(
       description = "Print a new token. It is never shown again.",
-      footer = "  spinecut token create ada --role write")
+      footer = {"  spinecut token create ada --role write", "  spinecut token create bo --documents 'forum-*' --writes 'bo-*'"})
   static final class Create extends ClientCommand {
     @Parameters(paramLabel = "USER", description = "Whose token it is.")
     String user;
 
-    @Option(names = "--role", paramLabel = "read|write|admin", description = "Default: read.")
-    String role = "read";
+    @Option(names = "--role", paramLabel = "read|write|admin", description = "Default: read, or write with --writes.")
+    @Nullable String role;
 
     @Option(
         names = "--documents",
         paramLabel = "GLOB",
         description = "Only for the documents whose names match, such as 'forum-*'.")
     @Nullable String documents;
+
+    @Option(
+        names = "--writes",
+        paramLabel = "GLOB",
+        description = "It may change only the documents that match this, and read those too.")
+    @Nullable String writes;
 
     @Option(
         names = "--expires",
@@ -54,24 +59,23 @@ final class TokenCommands extends Documented {
 
     @Override
     protected void run() throws IOException {
-      Request request = new Request("POST", "admin", "tokens");
-      Map<String, Object> body = new HashMap<>(Map.of("user", user, "role", role));
-      if (documents != null) {
-        body.put("documents", documents);
-      }
-      if (expires != null) {
-        body.put("expiresInSeconds", seconds(expires));
-      }
-      JsonObject made = client().call(request.json(body).once());
+      var grant =
+          new Administration.Grant(
+              user,
+              Objects.requireNonNullElse(role, writes == null ? "read" : "write"),
+              documents,
+              writes,
+              expires == null ? null : lifetime(expires));
+      JsonObject made = client().admin().createToken(grant);
       terminal.err().println("To revoke it: spinecut token revoke " + made.text("id"));
       terminal.println(made.text("token"));
     }
 
-    private long seconds(String time) {
+    private Duration lifetime(String time) {
       if (!time.matches("[1-9][0-9]{0,8}[dhms]")) {
         throw new UsageException("--expires takes a time such as 30d, 12h, 15m or 90s");
       }
-      return Duration.parse((time.endsWith("d") ? "P" : "PT") + time).toSeconds();
+      return Duration.parse((time.endsWith("d") ? "P" : "PT") + time);
     }
   }
 
@@ -85,13 +89,12 @@ final class TokenCommands extends Documented {
 
     @Override
     protected void run() throws IOException {
-      JsonObject reply = client().call(new Request("GET", "admin", "tokens"));
-      TextTable.of(reply.objects("tokens"), "id", "user", "role", "documents", "expires")
+      TextTable.of(client().admin().tokens(), "id", "user", "role", "documents", "expires", "writes")
           .print(terminal);
     }
   }
 
-  @Command(description = "Revoke a token.", footer = "  spinecut token revoke 3f9a1c07d2e4")
+  @Command(description = "Revoke a token, and cancel its running queries.", footer = "  spinecut token revoke 3f9a1c07d2e4")
   static final class Revoke extends ClientCommand {
     @Parameters(paramLabel = "ID", description = "As 'token ls' shows it.")
     String id;
@@ -102,7 +105,9 @@ final class TokenCommands extends Documented {
 
     @Override
     protected void run() throws IOException {
-      client().change(new Request("DELETE", "admin", "tokens", id));
+      for (String query : client().admin().revokeToken(id)) {
+        terminal.err().println("Cancelled its query " + query);
+      }
     }
   }
 }

@@ -42,7 +42,12 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@link Routes} over HTTP, each behind the {@link Guard}, and the console. */
 public final class ApiServer implements AutoCloseable {
   /** Where to listen; with TLS if there is a key. */
-  public record Listener(String host, int port, @Nullable KeyManager key) {}
+  public record Listener(String host, int port, @Nullable KeyManager key, ConsoleFailover failover) {
+    /** One that knows of no other coordinator. */
+    public Listener(String host, int port, @Nullable KeyManager key) {
+      this(host, port, key, new ConsoleFailover(List::of));
+    }
+  }
 
   /** The console's files, on the class path. They hold no data, so they need no token. */
   private static final String CONSOLE = "/console";
@@ -151,10 +156,10 @@ public final class ApiServer implements AutoCloseable {
     config.jetty.modifyServletContextHandler(handler ->
         handler.addFilter(ApiServer::serveBlocking, "/*", EnumSet.of(DispatcherType.REQUEST)));
     config.routes.before(context ->
-        context
+        listener.failover().addHeaders(context
             .header("X-Content-Type-Options", "nosniff")
-            .header("Cache-Control", "no-store")
-            .header("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"));
+            .header("Cache-Control", "no-store")));
+    config.routes.options("/v1/*", ConsoleFailover::answerPreflight);
     // Left to itself, Javalin answers 200 to a HEAD of any route.
     for (HandlerType method : List.of(HandlerType.GET, HandlerType.HEAD)) {
       config.routes.addHttpHandler(method, "/health", ApiServer::replyHealthy);

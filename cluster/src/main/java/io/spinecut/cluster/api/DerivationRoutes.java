@@ -101,7 +101,7 @@ public final class DerivationRoutes {
             Requests.documentToStore(context.pathParam("name"), caller),
             key == null ? "" : Requests.name("an Idempotency-Key", key),
             Conditions.latestVersion(context),
-            caller.documents(),
+            caller.visible(),
             QueryRoutes.document(body, caller),
             Requests.versionOrLatest(context, body),
             QueryRoutes.asOf(body),

@@ -69,6 +69,23 @@ public final class Guard {
     return Objects.requireNonNull(context.attribute(TOKEN_CHECK));
   }
 
+  /** Throws once the request's token is revoked. What is running may outlast an expiry. */
+  static void checkNotRevoked(Context context) {
+    try {
+      tokenCheck(context).run();
+    } catch (SpinecutException e) {
+      if (e.code().equals(Refusals.tokenInvalid().code())) {
+        throw e;
+      }
+    }
+  }
+
+  /** Whether the client has hung up. It throws if the token is revoked. */
+  static boolean isAbandoned(Context context) {
+    checkNotRevoked(context);
+    return Requests.hasHungUp(context);
+  }
+
   /** When the request's first byte was read. */
   static long arrivedNanos(Context context) {
     return ServletContextRequest.getServletContextRequest(context.req()).getBeginNanoTime();
@@ -120,6 +137,7 @@ public final class Guard {
         fields.put("role", caller.role().toString());
         throw new SpinecutException(Kind.FORBIDDEN, "ROLE_TOO_WEAK", message);
       }
+      checkMayChange(route, context, caller);
       Conditions.check(route, context);
       if (changes && route.role() != Role.READ) {
         // It may take effect though this process doesn't live to write its last line.
@@ -139,6 +157,20 @@ public final class Guard {
     boolean takesData = route.path().endsWith("/content") || route.path().endsWith("/backup");
     if (changes || takesData || fields.size() > plainFields) {
       record(fields, context, refusal);
+    }
+  }
+
+  /**
+   * Here no route can leave it out. A document that the caller doesn't see is left to the handler,
+   * which answers as if there were none.
+   */
+  private static void checkMayChange(Routes.Route route, Context context, Caller caller) {
+    if (route.role() == Role.WRITE && route.path().startsWith("/v1/documents/{name}")) {
+      String name = context.pathParam("name");
+      if (caller.sees(name) && !caller.mayChange(name)) {
+        audit(context, "document", name);
+        var _ = Requests.documentToStore(name, caller);
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package io.spinecut.cluster.api;
 
+import io.spinecut.cluster.queries.QueryService;
+import java.time.Instant;
+import io.spinecut.cluster.queries.PastErrors;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -45,6 +48,13 @@ final class QueryJson {
           .put("version", version.getNumber());
     }
     return body;
+  }
+
+  static ObjectNode listed(QueryEntry entry, PastErrors errors) {
+    String submitted = Instant.ofEpochMilli(entry.getPinnedAt()).toString();
+    ObjectNode item = heading(entry).put("submitted", submitted);
+    errors.codeOf(entry).ifPresent(code -> item.put("error", code));
+    return QueryService.isUnattended(entry) ? item.put("unattended", true) : item;
   }
 
   private static void addProgress(ObjectNode body, QueryState.Running running) {
@@ -108,6 +118,7 @@ final class QueryJson {
               .put("taskMillis", millis(superstep.getTaskNanos()))
               .put("retriedTasks", superstep.getRetriedTasks())
               .put("hedgedTasks", superstep.getHedgedTasks())
+              .put("relievedTasks", superstep.getRelievedTasks())
               .put("workerCount", superstep.getWorkerCount())
               .putArray("workers");
       for (SuperstepStats.Worker worker : superstep.getWorkersList()) {

@@ -2,6 +2,7 @@ package io.spinecut.cluster.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spinecut.cluster.queries.FollowUps;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -29,7 +30,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -38,7 +38,7 @@ import java.util.function.BooleanSupplier;
 public final class QueryRoutes {
   private static final long DEFAULT_WAIT_MILLIS = 10_000;
   private static final long MAX_WAIT_MILLIS = 60_000;
-  private static final long MAX_PAGE_OFFSET = 1L << 62;
+  static final long MAX_PAGE_OFFSET = 1L << 62;
   private static final long MAX_TIMEOUT_MILLIS = Duration.ofDays(1).toMillis();
 
   /** Even a request that doesn't wait needs the catalog, and this outlasts an election. */
@@ -87,6 +87,8 @@ public final class QueryRoutes {
     routes.add(HandlerType.DELETE, "/v1/queries/{id}", Role.READ, this::cancel);
     routes.add(HandlerType.GET, "/v1/queries", Role.READ, this::history);
     routes.add(HandlerType.POST, "/v1/explain", Role.READ, this::explain);
+    new AdminQueryRoutes(catalog, queries, pastErrors).addTo(routes);
+    new FollowUpRoutes(new FollowUps(catalog, queries)).addTo(routes);
   }
 
   private void submit(Context context, Caller caller) throws IOException {
@@ -116,7 +118,8 @@ public final class QueryRoutes {
             Requests.flag(context, "reuse", true),
             Requests.flag(context, "projections", true),
             Requests.declaredBytes(context),
-            caller.documents(),
+            caller.visible(),
+            Guard.tokenId(context),
             Requests.flag(context, "analyze"));
     Guard.audit(context, "document", request.document());
     Guard.audit(context, "query", request.text());
@@ -160,10 +163,7 @@ public final class QueryRoutes {
     ObjectNode body = Json.object();
     ArrayNode list = body.putArray("queries");
     for (QueryEntry entry : catalog.recentQueries(caller.user()).stream().limit(limit).toList()) {
-      String submitted = Instant.ofEpochMilli(entry.getPinnedAt()).toString();
-      ObjectNode item = QueryJson.heading(entry).put("submitted", submitted);
-      pastErrors.codeOf(entry).ifPresent(code -> item.put("error", code));
-      list.add(item);
+      list.add(QueryJson.listed(entry, pastErrors));
     }
     Json.reply(context, 200, body);
   }
@@ -178,7 +178,7 @@ public final class QueryRoutes {
           QueryEntry.newBuilder()
               .setUser(caller.user())
               .setDocument(document(body, caller))
-              .setVisible(caller.documents())
+              .setVisible(caller.visible())
               .build();
       var versions = NamedDocuments.hold(catalog, NamedDocuments.addTo(asked, query));
       Layout layout = new NamedDocuments(manifests::load).layout(versions);

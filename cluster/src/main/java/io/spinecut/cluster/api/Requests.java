@@ -71,11 +71,13 @@ final class Requests {
 
   /** The name under which the caller would store a version. */
   static String documentToStore(String name, Caller caller) {
-    if (!caller.sees(name("a document's name", name))) {
+    if (!caller.mayChange(name("a document's name", name))) {
       throw new SpinecutException(
           SpinecutException.Kind.FORBIDDEN,
           "NAME_NOT_ALLOWED",
-          "your token is only for the documents '" + caller.documents() + "'");
+          caller.writes().isEmpty()
+              ? "your token is only for the documents '" + caller.documents() + "'"
+              : "your token may change only the documents '" + caller.writes() + "'");
     }
     return name;
   }

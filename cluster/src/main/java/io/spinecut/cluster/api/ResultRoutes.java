@@ -95,6 +95,7 @@ public final class ResultRoutes {
     boolean heading = Requests.flag(context, "heading", true);
     ResultService.Rows rows = rows(context, caller, POLL);
     while (rows.result() == null) {
+      Guard.checkNotRevoked(context);
       rows = rows(context, caller, POLL);
     }
     StoredResult result = rows.result();

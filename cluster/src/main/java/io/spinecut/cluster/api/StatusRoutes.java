@@ -210,6 +210,9 @@ public final class StatusRoutes {
     if (isLimited(caller)) {
       body.put("documents", caller.documents());
     }
+    if (!caller.writes().isEmpty()) {
+      body.put("writes", caller.writes());
+    }
     Json.reply(context, 200, body);
   }
 

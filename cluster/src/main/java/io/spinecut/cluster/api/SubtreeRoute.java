@@ -50,7 +50,7 @@ public final class SubtreeRoute {
               positions.shelf(),
               (query, page) ->
                   queries.answerUnrecorded(
-                      caller.user(), version, query, page, () -> Requests.hasHungUp(context)));
+                      caller.user(), version, query, page, () -> Guard.isAbandoned(context)));
       exports.export(version, roots, download.start(context, xml ? Format.XML : Format.JSONL));
     }
   }

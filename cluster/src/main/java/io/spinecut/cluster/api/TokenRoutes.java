@@ -1,5 +1,8 @@
 package io.spinecut.cluster.api;
 
+import java.util.List;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.state.Refusals;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -22,7 +25,11 @@ import java.util.regex.Pattern;
 /** Making, listing and revoking tokens. */
 public final class TokenRoutes {
   private static final String TOKENS = "/v1/admin/tokens";
-  private static final Pattern GLOB = Pattern.compile("[A-Za-z0-9._*?-]{1,120}");
+  private static final Pattern GLOB = Pattern.compile("[A-Za-z0-9._*?-]+");
+
+  /** They are part of the name of a query's owner, which the catalog limits. */
+  private static final int GLOB_CHARACTERS = 120;
+
   private static final long MOST_SECONDS = Duration.ofDays(36_500).toSeconds();
 
   private final Catalog catalog;
@@ -52,13 +59,16 @@ public final class TokenRoutes {
   }
 
   private void create(Context context, Caller caller) throws IOException {
-    Token asked = grant(Requests.body(context, "user", "role", "documents", "expiresInSeconds"));
+    Token asked = grant(Requests.body(context, "user", "role", "documents", "writes", "expiresInSeconds"));
     long end = caller.expiresAt();
     boolean outlastsMaker = end != 0 && (asked.getExpiresAt() == 0 || asked.getExpiresAt() > end);
     Token grant = withLifetime(outlastsMaker ? asked.toBuilder().setExpiresAt(end).build() : asked);
     if (!grant.getDocuments().isEmpty() || grant.getExpiresAt() != 0) {
       // A coordinator of an earlier release would admit the token and pass over its limits.
       Backlog.requireUpgraded(view, "tokens with limits");
+    }
+    if (!grant.getWrites().isEmpty() && !view.isUpgraded()) {
+      throw Refusals.olderVoters();
     }
     String secret = Tokens.generate();
     Token token = tickets.carryOut(context, it -> it.addToken(grant, Tokens.hash(secret)));
@@ -79,17 +89,32 @@ public final class TokenRoutes {
     Requests.number(body, "expiresInSeconds", 1, MOST_SECONDS)
         .ifPresent(it -> grant.setExpiresAt(Instant.now().plusSeconds(it).toEpochMilli()));
     if (body.hasNonNull("documents")) {
-      grant.setDocuments(Requests.text(body, "documents"));
-      if (!GLOB.matcher(grant.getDocuments()).matches()) {
-        throw SpinecutException.invalid(
-            "BAD_NAME", "'documents' is one name of up to 120 characters, and may have * and ?");
-      }
+      grant.setDocuments(glob(body, "documents"));
       if (grant.getRole() == Token.Role.ADMIN) {
         throw SpinecutException.invalid(
             "BAD_REQUEST", "an admin sees every document; limit a token of the role read or write");
       }
     }
+    if (body.hasNonNull("writes")) {
+      grant.setWrites(glob(body, "writes"));
+      if (grant.getRole() != Token.Role.WRITE) {
+        throw SpinecutException.invalid("BAD_REQUEST", "'writes' is for a token of the role write");
+      }
+      if (grant.getDocuments().length() + grant.getWrites().length() > GLOB_CHARACTERS) {
+        throw SpinecutException.invalid(
+            "BAD_NAME", "'documents' and 'writes' have up to 120 characters together");
+      }
+    }
     return grant.build();
+  }
+
+  private static String glob(JsonNode body, String field) {
+    String glob = Requests.text(body, field);
+    if (!GLOB.matcher(glob).matches() || glob.length() > GLOB_CHARACTERS) {
+      throw SpinecutException.invalid(
+          "BAD_NAME", "'" + field + "' is one name of up to 120 characters, and may have * and ?");
+    }
+    return glob;
   }
 
   private void list(Context context) {
@@ -106,9 +131,13 @@ public final class TokenRoutes {
     if (!view.isGuarded()) {
       TokenTable.checkNotLastAdmin(catalog.tokens(), id);
     }
-    tickets.run(context, it -> it.revokeToken(id));
+    List<QueryEntry> cancelled = tickets.carryOut(context, it -> it.revokeToken(id));
     view.refresh();
-    Json.reply(context, 200, Json.object().put("id", id).put("revoked", true));
+    ObjectNode body = Json.object().put("id", id).put("revoked", true);
+    ArrayNode queries = body.putArray("cancelledQueries");
+    cancelled.forEach(entry -> queries.add(entry.getId()));
+    Guard.audit(context, "cancelledQueries", queries);
+    Json.reply(context, 200, body);
   }
 
   private static ObjectNode describe(Token token) {
@@ -120,6 +149,9 @@ public final class TokenRoutes {
             .put("created", Instant.ofEpochMilli(token.getCreatedAt()).toString());
     if (!token.getDocuments().isEmpty()) {
       json.put("documents", token.getDocuments());
+    }
+    if (!token.getWrites().isEmpty()) {
+      json.put("writes", token.getWrites());
     }
     if (token.getExpiresAt() != 0) {
       json.put("expires", Instant.ofEpochMilli(token.getExpiresAt()).toString());

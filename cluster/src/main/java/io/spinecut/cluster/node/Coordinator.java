@@ -1,5 +1,7 @@
 package io.spinecut.cluster.node;
 
+import java.util.stream.Stream;
+import io.spinecut.cluster.api.ConsoleFailover;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
@@ -122,11 +124,12 @@ final class Coordinator {
       CatalogLink link,
       BooleanSupplier leads,
       AppendEndpoint appends,
+      ApiAddresses apis,
       Consumer<String> onStop,
       Parts parts) {
     var coordinator = new Coordinator(config, identity, link, parts);
     appends.serve(coordinator.storage.uploads());
-    return coordinator.serve(config, identity, link, leads, onStop, parts);
+    return coordinator.serve(config, identity, link, leads, apis, onStop, parts);
   }
 
   private ApiServer serve(
@@ -134,6 +137,7 @@ final class Coordinator {
       NodeIdentity identity,
       CatalogLink link,
       BooleanSupplier leads,
+      ApiAddresses apis,
       Consumer<String> onStop,
       Parts parts) {
     Catalog catalog = link.catalog();
@@ -227,12 +231,16 @@ final class Coordinator {
     parts.add(new Chore("lost-projections", UPKEEP, UPKEEP, lost::discard));
     metrics.watch(view, builder, projections);
     VotersTokens lastKnown = new VotersTokens(view, voters);
+    Runnable findApis = () -> apis.tick(coordinating(link), channels::get);
+    parts.add(new Chore("api-addresses", Duration.ZERO, ApiAddresses.TICK, findApis));
+    var failover = new ConsoleFailover(apis::urls);
+    failover.addTo(routes);
     ApiServer api;
     try {
       api =
           parts.add(
               new ApiServer(
-                  new ApiServer.Listener(config.apiHost(), config.apiPort(), key),
+                  new ApiServer.Listener(config.apiHost(), config.apiPort(), key, failover),
                   new Guard(
                       secret -> caller(view.authenticateCurrently(secret)),
                       secret -> caller(lastKnown.authenticate(secret)),
@@ -254,11 +262,20 @@ final class Coordinator {
                   config.host(),
                   config.port(),
                   identity,
-                  List.of(presence, link.witness()),
+                  List.of(presence, link.witness(), apis),
                   link.fence()));
       parts.add(presence.announce(server.address(), new Twins(transfers, link.fence(), onStop)));
     }
     return api;
+  }
+
+  /** The addresses of the nodes that may serve the API. */
+  private List<String> coordinating(CatalogLink link) {
+    Stream<String> apart =
+        view.members().stream()
+            .filter(member -> member.getRole() == Member.Role.COORDINATOR)
+            .map(Member::getAddress);
+    return Stream.concat(link.voters().seats().stream(), apart).toList();
   }
 
   private void refresh() {

@@ -166,6 +166,7 @@ public final class Node implements AutoCloseable {
     parts.add(new Chore("witness", Witness.SAVE_INTERVAL, Witness.SAVE_INTERVAL, witness::save));
     OwnVoter own = null;
     var appends = new AppendEndpoint();
+    var apis = new ApiAddresses();
     if (config.role() == NodeConfig.Role.CATALOG) {
       Voter voter = parts.add(Voter.start(voterConfig(config), channels, failure::complete));
       parts.add(
@@ -173,7 +174,7 @@ public final class Node implements AutoCloseable {
               config.host(),
               config.port(),
               identity,
-              List.of(voter.service(), voter.relay(), witness, new RecentAnswers(), appends)));
+              List.of(voter.service(), voter.relay(), witness, new RecentAnswers(), appends, apis)));
       own = new OwnVoter(voterConfig(config).address(), voter.service());
     }
     Catalog catalog = parts.add(RemoteCatalog.connect(channels, voters, witness, own));
@@ -188,7 +189,8 @@ public final class Node implements AutoCloseable {
     }
     if (config.servesApi()) {
       BooleanSupplier leads = own == null ? () -> false : own::leads;
-      api = Coordinator.start(config, identity, link, leads, appends, failure::complete, parts);
+      api = Coordinator.start(config, identity, link, leads, appends, apis, failure::complete, parts);
+      apis.announce(config.apiUrl(api.url().getPort()));
     }
     LOG.atInfo()
         .addKeyValue("node", config.id())

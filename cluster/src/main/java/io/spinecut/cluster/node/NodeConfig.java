@@ -82,6 +82,7 @@ public final class NodeConfig {
           "api",
           "api.host",
           "api.port",
+          "api.url",
           "api.tls",
           "api.certificate",
           "api.key",
@@ -89,6 +90,7 @@ public final class NodeConfig {
           "queries.waiting",
           "worker.threads",
           "warmup");
+  private static final Pattern ORIGIN = Pattern.compile("https?://[A-Za-z0-9.-]+(:[0-9]{1,5})?");
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9][\\w.-]{0,63}");
 
   private final Map<String, String> values = new TreeMap<>();
@@ -139,6 +141,9 @@ public final class NodeConfig {
     }
     if (servesApi() && !apiTls() && !resolve(apiHost()).isLoopbackAddress()) {
       throw bad("refusing to serve the API on " + apiHost() + " without TLS; remove 'api.tls'");
+    }
+    if (values.containsKey("api.url") && !ORIGIN.matcher(values.get("api.url")).matches()) {
+      throw bad("'api.url' is written like https://query1.example.com:7400, with no path");
     }
   }
 
@@ -244,6 +249,16 @@ public final class NodeConfig {
 
   public String apiHost() {
     return values.getOrDefault("api.host", host());
+  }
+
+  /** Where browsers reach the API, which listens on this port. */
+  String apiUrl(int port) {
+    String given = values.get("api.url");
+    if (given == null) {
+      String name = resolve(apiHost()).isAnyLocalAddress() ? host() : apiHost();
+      return (apiTls() ? "https://" : "http://") + Channels.address(name, port);
+    }
+    return given;
   }
 
   public int apiPort() {

@@ -35,6 +35,10 @@ final class Leases implements AutoCloseable {
   private static final int RENEWALS_A_SECOND = 1;
 
   private static final Duration RENEW_QUEUED = Duration.ofSeconds(15);
+
+  /** An attempt renews its query at least twice in this time. */
+  static final Duration UNATTENDED_AFTER = RENEW_QUEUED.multipliedBy(2);
+
   private static final Duration UPKEEP = Duration.ofMillis(50);
 
   private final Catalog catalog;

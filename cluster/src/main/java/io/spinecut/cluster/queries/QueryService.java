@@ -49,7 +49,8 @@ public final class QueryService implements AutoCloseable {
    * @param reuse whether the answer may be that of an equal query
    * @param projections whether it may read any
    * @param bytes what it took as it was sent, or 0 if that is unknown
-   * @param visible a glob of the documents that the caller may read, or empty for all
+   * @param visible globs of the documents that the caller may read, or empty for all
+   * @param tokenId of the token whose revocation cancels the query, or empty for none
    * @param analyze whether the outcome tells what each clause took. It is then never reused
    */
   public record Request(
@@ -66,8 +67,9 @@ public final class QueryService implements AutoCloseable {
       boolean projections,
       long bytes,
       String visible,
+      String tokenId,
       boolean analyze) {
-    /** One that isn't analyzed. */
+    /** One that has no token and isn't analyzed. */
     public Request(
         String document,
         long version,
@@ -96,6 +98,7 @@ public final class QueryService implements AutoCloseable {
           projections,
           bytes,
           visible,
+          "",
           false);
     }
 
@@ -114,6 +117,7 @@ public final class QueryService implements AutoCloseable {
           projections,
           bytes,
           visible,
+          tokenId,
           analyze);
     }
   }
@@ -199,6 +203,7 @@ public final class QueryService implements AutoCloseable {
             .setRequestedVersion(request.version())
             .setText(request.text())
             .setVisible(request.visible())
+            .setTokenId(request.tokenId())
             .setOptions(Outcomes.options(request.limit(), request.parameters()))
             .build();
     QueryEntry dated = Outcomes.asOf(undated, request.asOf());
@@ -280,6 +285,12 @@ public final class QueryService implements AutoCloseable {
     }
     QueryState ended = executions.collect(key);
     return ended != null ? ended : adopt(key, entry, hold, wait);
+  }
+
+  /** Whether no coordinator works on a listed query that has no answer. A request resumes it. */
+  public static boolean isUnattended(QueryEntry listed) {
+    return listed.hasLeaseLeftMillis()
+        && listed.getLeaseLeftMillis() < Leases.PIN_LEASE.minus(Leases.UNATTENDED_AFTER).toMillis();
   }
 
   public static SpinecutException noSuchQuery(String id) {

@@ -96,6 +96,13 @@ public final class Parameters {
     return all;
   }
 
+  /** By name, as {@link #of} takes them: one value by itself, and any other number as a list. */
+  public Map<String, Object> values() {
+    Map<String, Object> all = new TreeMap<>();
+    read().forEach((name, items) -> all.put(name, items.size() == 1 ? items.getFirst() : items));
+    return all;
+  }
+
   private static String abridged(Object value) {
     String text = value instanceof BigDecimal number ? number.toPlainString() : value.toString();
     if (text.codePointCount(0, text.length()) > SHOWN_CHARACTERS) {

@@ -82,8 +82,8 @@ public final class CatalogState {
     uploads = new Uploads(store, timeline, tallies, placementRules, documents, uploadRecords);
     projections = new Projections(store, timeline, feed, documents);
     restorations = new Restorations(store, timeline, placementRules, documents, uploads);
-    ledger = new Ledger(store, timeline, tallies, documents);
     tokens = new TokenTable(store, timeline, tallies, feed);
+    ledger = new Ledger(store, timeline, tallies, documents, tokens);
     mandates = new Mandates(timeline, members, placements, documents, uploads, tokens);
     requests = new Table<>(store, "request", Result.parser());
     restoredFrom = restoredFrom(store);
@@ -489,7 +489,7 @@ public final class CatalogState {
           ledger.get(command.getGetQuery()).map(ledger::whole).ifPresent(result::setQuery);
       case LIST_QUERIES -> result.addAllQueries(ledger.recent(command));
       case ADD_TOKEN -> result.addTokens(tokens.add(command.getAddToken()));
-      case REVOKE_TOKEN -> result.addTokens(tokens.revoke(command.getRevokeToken()));
+      case REVOKE_TOKEN -> result.addTokens(tokens.revoke(command.getRevokeToken())).addAllQueries(ledger.cancelAll(command.getRevokeToken()));
       case LIST_TOKENS -> result.addAllTokens(tokens.list(command, result));
       case GET_TOKEN -> tokens.get(command.getGetToken()).ifPresent(result::addTokens);
       case GET_CHANGES -> result.setChanges(changes(command));

@@ -16,6 +16,12 @@ public final class Conventions {
 
   public static final int RECENT_QUERIES = 50;
 
+  /** The most that the list of everyone's queries has of those that are running. */
+  public static final int LISTED_RUNNING_QUERIES = 1_000;
+
+  /** That list has only so much of each text, so that it fits in one reply. */
+  public static final int LISTED_TEXT_CHARACTERS = 500;
+
   /**
    * A clock has jumped once it is further ahead. An election, or a user's clock's lead, is less.
    */

@@ -1,5 +1,7 @@
 package io.spinecut.cluster.catalog.state;
 
+import java.util.Comparator;
+import io.spinecut.cluster.catalog.proto.Token;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Int64Value;
@@ -53,7 +55,12 @@ final class Ledger {
   /** For a running query whose other rows will be wanted, how long its answer is to hold them. */
   private final Table<Int64Value> wantedRows;
 
-  Ledger(Store store, Timeline timeline, Tallies tallies, Documents documents) {
+  private final QueryIndexes indexes;
+  private final TokenTable tokens;
+
+  Ledger(Store store, Timeline timeline, Tallies tallies, Documents documents, TokenTable tokens) {
+    this.tokens = tokens;
+    indexes = new QueryIndexes(store);
     this.tallies = tallies;
     this.timeline = timeline;
     this.documents = documents;
@@ -91,12 +98,60 @@ final class Ledger {
 
   List<QueryEntry> recent(Command list) {
     String user = list.getListQueries();
+    if (user.isEmpty()) {
+      return everyones();
+    }
     boolean briefly = list.getSenderFormat() >= QueryVersions.HOLDING_FORMAT;
     return history.first(Conventions.RECENT_QUERIES, user).stream()
         .map(id -> expireIfRestored(entries.get(user, id.getValue()).orElseThrow()))
-        .map(entry -> entry.toBuilder().clearAnswer().clearOptions().clearOptionsApart().build())
+        .map(entry -> withLease(entry.toBuilder(), entry).clearAnswer().clearOptions().clearOptionsApart().build())
         .map(entry -> briefly ? QueryVersions.abridged(entry) : entry)
         .toList();
+  }
+
+  private List<QueryEntry> everyones() {
+    return indexes.runningAndRecent().stream()
+        .map(name -> get(name).orElseThrow())
+        .filter(entry -> entry.getState() != QueryEntry.State.EXPIRED)
+        .sorted(Comparator.comparingLong(QueryEntry::getOrder).reversed())
+        .map(entry ->
+            withLease(heading(entry), entry)
+                .setState(entry.getState())
+                .setDocument(entry.getDocument())
+                .setVersion(Version.newBuilder().setNumber(entry.getVersion().getNumber()))
+                .setPinnedAt(entry.getPinnedAt())
+                .setText(beginning(entry.getText()))
+                .build())
+        .toList();
+  }
+
+  private QueryEntry.Builder withLease(QueryEntry.Builder listed, QueryEntry entry) {
+    return entry.getState() == QueryEntry.State.RUNNING && !entry.getTokenId().isEmpty()
+        ? listed.setLeaseLeftMillis(entry.getKeptUntil() - UNANSWERED_MILLIS - timeline.now())
+        : listed;
+  }
+
+  private static QueryEntry.Builder heading(QueryEntry entry) {
+    return QueryEntry.newBuilder()
+        .setUser(entry.getUser())
+        .setId(entry.getId())
+        .setTokenId(entry.getTokenId());
+  }
+
+  private static String beginning(String text) {
+    int most = Conventions.LISTED_TEXT_CHARACTERS;
+    return text.codePointCount(0, text.length()) <= most
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, most)) + "…";
+  }
+
+  /** Cancels the running queries that a token submitted, and returns their users and IDs. */
+  List<QueryEntry> cancelAll(String tokenId) {
+    List<QueryEntry> cancelled = new ArrayList<>();
+    for (Command.QueryName name : indexes.runningUnder(tokenId)) {
+      cancelled.add(heading(cancel(name)).build());
+    }
+    return cancelled;
   }
 
   /** The reply to a renewal lacks large options and descriptions, as the renewal does. */
@@ -153,6 +208,9 @@ final class Ledger {
     }
     if (entry.getDormant() && !isDoubtful(entry) && listed(entry) instanceof QueryVersions same) {
       entry = create(asked, request, fingerprint, () -> same);
+    }
+    if (entry.getState() == QueryEntry.State.RUNNING && entry.getPins() == 0) {
+      indexes.started(entry);
     }
     long rowsMillis = pin.getProposal().getRowsMillis();
     if (timeline.isFormat6() && rowsMillis > 0) {
@@ -350,6 +408,7 @@ final class Ledger {
     }
     var _ = takeRowsMillis(entry);
     history.delete(historyKey(entry));
+    indexes.expired(entry);
     timeline.cancel(entry.getKeptUntil(), Timeline.Purpose.ANSWER, entry.getUser(), entry.getId());
     release(entry);
     return save(
@@ -369,12 +428,18 @@ final class Ledger {
       Supplier<QueryVersions> versions) {
     RestoreFence.check(timeline, request.getId());
     checkQuota(request);
+    String tokenId = timeline.isFormat7() ? request.getTokenId() : "";
+    // A coordinator hears of a revocation late, and may have begun the query before it.
+    if (!tokenId.isEmpty() && tokens.get(tokenId).filter(Token::getRevoked).isPresent()) {
+      throw Refusals.tokenInvalid();
+    }
     QueryEntry entry =
         versions
             .get()
             .putInto(asked)
             .setUser(request.getUser())
             .setId(request.getId())
+            .setTokenId(tokenId)
             .setFingerprint(fingerprint)
             .setPinnedAt(timeline.wallMillis())
             .setOrder(timeline.isGuarded() ? timeline.nextQueryOrder() : 0)
@@ -382,6 +447,7 @@ final class Ledger {
             .build();
     if (!timeline.isFormat6() || !entry.getText().startsWith(UNLISTED)) {
       history.put(StringValue.of(entry.getId()), historyKey(entry));
+      indexes.listed(entry);
     }
     if (!timeline.isTallied() || entry.getOptions().size() <= MOST_OPTION_BYTES_INSIDE) {
       return entry;
@@ -431,6 +497,7 @@ final class Ledger {
           .forEach(id -> documents.hold(id, Documents.ROWS, rowsMillis));
     }
     release(entry);
+    indexes.ended(entry);
     return save(withExpiry(entry, keepMillis).setState(state).setAnswer(answer));
   }
 

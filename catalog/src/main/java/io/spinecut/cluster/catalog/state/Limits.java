@@ -35,6 +35,7 @@ public final class Limits {
     QueryEntry query = pin.getQuery();
     checkName(query.getUser());
     checkName(query.getId());
+    checkName(query.getTokenId());
     checkName(query.getDocument());
     checkText(query.getText());
     query.getNamesList().forEach(name -> checkName(name.getName()));

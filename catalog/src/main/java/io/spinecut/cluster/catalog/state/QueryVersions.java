@@ -57,7 +57,7 @@ public record QueryVersions(Version own, List<Version> named) {
 
   private static boolean isVisible(QueryEntry asked, String name) {
     return !ProjectionName.isHidden(name)
-        && (asked.getVisible().isEmpty() || NameGlob.matches(asked.getVisible(), name));
+        && (asked.getVisible().isEmpty() || NameGlob.matchesAny(asked.getVisible(), name));
   }
 
   /**

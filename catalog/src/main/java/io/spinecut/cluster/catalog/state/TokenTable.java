@@ -47,6 +47,7 @@ public final class TokenTable {
         token.getUser(),
         Role.valueOf(token.getRole().name()),
         token.getDocuments(),
+        token.getWrites(),
         token.getExpiresAt());
   }
 

@@ -10,6 +10,8 @@ import static io.spinecut.cluster.catalog.Samples.query;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.security.Tokens;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.InProcessCatalog;
@@ -43,6 +45,37 @@ class LedgerTest {
     assertThat(catalog.record(USER, "q", bytes("2"), LEASE).getAnswer()).isEqualTo(bytes("1"));
     assertThat(catalog.cancel(USER, "q").getState()).isEqualTo(QueryEntry.State.DONE);
     assertThat(catalog.pin(query("q", "doc"), LEASE).getAnswer()).isEqualTo(bytes("1"));
+  }
+
+  private static QueryEntry under(Token token, String id) {
+    return query(id, "doc").toBuilder().setTokenId(token.getId()).build();
+  }
+
+  @Test
+  void aRevokedTokenKeepsNoQueryRunningAndStartsNone() {
+    Token token = catalog.addToken(USER, Token.Role.READ, Tokens.hash("secret"));
+    catalog.pin(under(token, "running"), LEASE);
+    catalog.pin(under(token, "answered"), LEASE);
+    catalog.record(USER, "answered", bytes("1"), LEASE);
+    assertThat(catalog.revokeToken(token.getId())).map(QueryEntry::getId).containsExactly("running");
+    assertThat(catalog.record(USER, "running", bytes("1"), LEASE).getState())
+        .isEqualTo(QueryEntry.State.CANCELLED);
+    assertRefused("TOKEN_INVALID", () -> catalog.pin(under(token, "late"), LEASE));
+  }
+
+  @Test
+  void everyonesListKeepsARunningQueryHoweverManyFollowIt() {
+    Token token = catalog.addToken(USER, Token.Role.READ, Tokens.hash("secret"));
+    catalog.pin(under(token, "long").toBuilder().setText("😀".repeat(9_000)).build(), LEASE);
+    for (int number = 0; number < 2 * Conventions.RECENT_QUERIES; number++) {
+      catalog.pin(under(token, "q" + number), LEASE);
+      catalog.record(USER, "q" + number, bytes("1"), LEASE);
+    }
+    List<QueryEntry> listed = catalog.everyonesQueries();
+    assertThat(listed).hasSize(Conventions.RECENT_QUERIES + 1);
+    assertThat(listed).allMatch(it -> it.getAnswer().isEmpty());
+    assertThat(listed.getLast().getText()).isEqualTo("😀".repeat(500) + "…");
+    assertThat(listed.getLast().getLeaseLeftMillis()).isEqualTo(LEASE.toMillis());
   }
 
   private static QueryEntry.Builder naming(String id, String glob) {
