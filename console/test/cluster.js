@@ -12,18 +12,25 @@ const LAUNCHER = fileURLToPath(new URL("../../spinecut", import.meta.url));
 export class Cluster {
   #folder = mkdtempSync(join(tmpdir(), "spinecut-console-"));
   url = "";
+  /** @type {string[]} */
+  urls = [];
   token = "";
   /** @type {{id: string, pid: number, role: string}[]} */
   workers = [];
+  /** @type {{id: string, pid: number, role: string}[]} in the order of their URLs */
+  coordinators = [];
 
   /** Starts the nodes that aren't running. */
   up() {
     this.#run("up", "--workers=3", "--port=0", "--cores=3", "--no-warmup");
     const facts = JSON.parse(readFileSync(join(this.#folder, "cluster.json"), "utf8"));
     this.url = facts.urls[0];
+    this.urls = facts.urls;
     this.token = facts.token;
-    this.workers = facts.nodes;
-    this.workers = this.workers.filter((node) => node.role === "worker");
+    /** @type {typeof this.workers} */
+    const nodes = facts.nodes;
+    this.workers = nodes.filter((node) => node.role === "worker");
+    this.coordinators = nodes.filter((node) => node.role !== "worker");
   }
 
   destroy() {

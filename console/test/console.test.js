@@ -39,7 +39,7 @@ describe("the console, on a real cluster", () => {
   beforeEach(async () => {
     const user = JSON.stringify({ user: `analyst${++users}`, role: "read" });
     reader = await cluster.call("POST", "admin/tokens", user);
-    tab = new Tab(await browser.newPage({ viewport: { width: 1280, height: 720 } }), cluster.url);
+    tab = new Tab(await browser.newPage({ viewport: { width: 1280, height: 720 } }), cluster.urls);
     await tab.signIn(reader.token);
     await tab.editor.waitFor();
   });
@@ -604,6 +604,150 @@ describe("the console, on a real cluster", () => {
     assert.ok(await tab.page.locator(`[data-worker="${chosen}"] .straggler`).count());
     assert.match((await tab.card("Timeline").textContent()) ?? "", /[1-9]\d* hedged/);
     await tab.photograph("straggler");
+  });
+
+  test("a page may connect to the cluster's coordinators, and nowhere else", async () => {
+    const policy = (await fetch(cluster.url)).headers.get("Content-Security-Policy") ?? "";
+    assert.equal(policy.split("connect-src 'self' ")[1], cluster.urls.toSorted().join(" "));
+  });
+
+  test("a result's nodes open after an append has pushed its version out", async () => {
+    await cluster.call("PUT", "documents/log", "<r><e><old/></e></r>");
+    await cluster.change("PUT", "documents/log/retention", '{"keepVersions": 1}');
+    await tab.page.reload();
+    await tab.run("log", "//e");
+    await tab.page.getByText("Rows 1 to 1 of 1").waitFor();
+    await cluster.call("POST", "documents/log/append?under=//e", "<r><new/></r>");
+    await tab.press("Children");
+    const children = tab.page.getByRole("list", { name: "Children" });
+    await children.getByText("<old>").waitFor();
+    assert.equal(await children.getByRole("listitem").count(), 1);
+    await cluster.change("DELETE", "documents/log");
+  });
+
+  test("another client's parameters come back whole, with every digit", async () => {
+    const query = "declare variable $n external; declare variable $s external; count(($n, $s))";
+    const parameters = `{"n": [1, 2, 3, 4, 5, ${LONG}], "s": "a,\\"b:c"}`;
+    await fetch(`${cluster.url}/v1/queries/whole`, {
+      method: "PUT",
+      headers: { Authorization: `Bearer ${reader.token}` },
+      body: `{"document": "chain", "query": "${query}", "parameters": ${parameters}}`,
+    });
+    await tab.page.goto(`${cluster.url}/#query?id=whole`);
+    assert.equal(await tab.scalar(), "7");
+    assert.equal(await tab.page.getByLabel("Parameters").inputValue(), parameters);
+    assert.equal(await tab.page.getByText("Shown below").count(), 0);
+  });
+
+  test("an error goes when any field corrects it", async () => {
+    await tab.run("chain", "declare variable $n external; $n");
+    await tab.page.getByRole("alert").waitFor();
+    await tab.page.getByLabel("Parameters").fill('{"n": 1}');
+    assert.equal(await tab.page.getByRole("alert").count(), 0);
+    await tab.page.getByLabel("Parameters").fill("");
+    await tab.page.getByLabel("Version", { exact: true }).fill("99");
+    await tab.editor.fill("count(//v)");
+    await tab.press("Run");
+    await tab.page.getByText("NO_SUCH_VERSION").waitFor();
+    await tab.page.getByLabel("Version", { exact: true }).fill("1");
+    assert.equal(await tab.page.getByRole("alert").count(), 0);
+  });
+
+  test("the history learns that a query which nobody watches has ended", async () => {
+    const running = tab.card("History").getByText("running");
+    await frozen(cluster.workers, async () => {
+      await tab.run("forum", "count(//post[@n > 11])");
+      await running.waitFor();
+      await tab.go("Query");
+      await tab.card("Timeline").waitFor({ state: "detached" });
+      await running.waitFor();
+    });
+    await running.waitFor({ state: "detached" });
+  });
+
+  test("drafts outlast a token, but only for the same user", async () => {
+    await tab.editor.fill("count(//draft)");
+    let { id } = reader;
+    for (const [user, draft] of [
+      [`analyst${users}`, "count(//draft)"],
+      ["stranger", ""],
+    ]) {
+      await cluster.call("DELETE", `admin/tokens/${id}`);
+      await tab.page.reload();
+      await tab.page.getByText("TOKEN_INVALID").waitFor();
+      const next = await cluster.call(
+        "POST",
+        "admin/tokens",
+        JSON.stringify({ user, role: "read" }),
+      );
+      id = next.id;
+      await tab.signIn(next.token);
+      assert.equal(await tab.editor.inputValue(), draft);
+    }
+  });
+
+  test("a value keeps its spaces, and a word stays whole beside a long text", async () => {
+    await cluster.call("PUT", "documents/wide", "<r><p>a  b</p></r>");
+    await tab.page.reload();
+    await tab.run("wide", "//p");
+    assert.equal(await tab.page.locator(".node .value").innerText(), "a  b");
+    await tab.run("wide", `for $p in //p return ['Amsterdam', '${"word ".repeat(400)}']`);
+    const word = tab.card("Result").getByText("Amsterdam", { exact: true }).last();
+    assert.equal(await word.evaluate((value) => value.getClientRects().length), 1);
+    await cluster.change("DELETE", "documents/wide");
+  });
+
+  test("the documents come back after a network cut", async () => {
+    await tab.page.context().setOffline(true);
+    await tab.go("Documents");
+    await tab.page.getByText("UNREACHABLE").waitFor();
+    await tab.page.context().setOffline(false);
+    await tab.card("Outline").getByRole("table").waitFor();
+    assert.equal(await tab.page.getByRole("alert").count(), 0);
+  });
+
+  test("a projection is listed, and named by the query that read it and by its analysis", async () => {
+    const rows = "<p by='b' n='2'/><p by='a' n='1'/><p by='b' n='3'/>";
+    await cluster.call("PUT", "documents/keyed", `<r>${rows}</r>`);
+    const definition = '{"rows": "//p", "key": "@by"}';
+    const { id } = await cluster.call("POST", "documents/keyed/projections", definition);
+    await tab.page.goto(`${cluster.url}/#documents?document=keyed`);
+    const row = tab.card("Projections").getByRole("row", { name: `${id} ready` });
+    assert.match(await row.innerText(), /\/\/p\s+@by\s+3\s+[\d.]+ K?B\s+0\s+a user/);
+    await tab.photograph("projections");
+    await tab.go("Query it");
+    await tab.editor.fill("count(distinct-values(//p[@n > 1]/@by))");
+    await tab.press("Analyze");
+    assert.equal(await tab.scalar(), "1");
+    await tab.card("Result").getByRole("link", { name: id }).waitFor();
+    await tab.card("Analysis").getByText(id).waitFor();
+    await tab.photograph("analysis");
+    await cluster.change("DELETE", "documents/keyed");
+  });
+
+  test("a query goes on through another coordinator when the page's is frozen", async () => {
+    await frozen(cluster.coordinators.slice(0, 1), async () => {
+      await tab.run("chain", "count(//v) + 1");
+      assert.equal(await tab.scalar(), "1001");
+      await tab.page.getByText("It goes on through").waitFor();
+    });
+  });
+
+  test("a running query, its pages and its download outlast the page's coordinator", async () => {
+    await frozen(cluster.workers, async () => {
+      await tab.run("forum", "//post[@n > 49]/number(@n)");
+      await tab.card("Timeline").getByText("superstep 1 · 0 of").waitFor();
+      const [victim] = cluster.coordinators;
+      assert.ok(victim);
+      process.kill(victim.pid, "SIGKILL");
+    });
+    await tab.press("Next");
+    await tab.page.getByText("Rows 101 to 200 of 10,200").waitFor();
+    assert.equal((await tab.download("CSV")).trim().split("\n").length, 1 + 10_200);
+    await tab.photograph("failover");
+    await tab.go("Documents");
+    await tab.card("Outline").getByRole("table").waitFor();
+    cluster.up();
   });
 
   test("the cluster page follows a worker's death and return", async () => {

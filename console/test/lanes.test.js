@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { lanesOf } from "../src/main/query/lanes.js";
+import { lanesOf, takeOverOf } from "../src/main/query/lanes.js";
 
 /**
  * Each worker's verdict, in the order of the lanes.
@@ -33,4 +33,10 @@ test("the worker whose tasks were taken over is blamed, and not the one that too
 
 test("unfinished tasks in a running superstep are no fault", () => {
   assert.deepEqual(verdicts([{ results: 1 }, { failures: 1 }], true), ["w1 failure", "w0 work"]);
+});
+
+test("tasks that were taken over are hedges only where some were hedged", () => {
+  assert.equal(takeOverOf({ hedges: 2 }, { hedgedTasks: 0 }), "relief");
+  assert.equal(takeOverOf({ hedges: 2 }, { hedgedTasks: 2 }), "hedge");
+  assert.equal(takeOverOf({ hedges: 0 }, { hedgedTasks: 2 }), null);
 });

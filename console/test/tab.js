@@ -17,7 +17,7 @@ export function launchBrowser() {
 
 export class Tab {
   /**
-   * Uncaught errors, broken content policies, dialogs and requests to any other origin.
+   * Uncaught errors, broken content policies, dialogs and requests to anything but the cluster.
    *
    * @type {string[]}
    */
@@ -25,11 +25,11 @@ export class Tab {
 
   /**
    * @param {import("playwright-core").Page} page
-   * @param {string} url
+   * @param {string[]} urls of the coordinators. It opens the first
    */
-  constructor(page, url) {
+  constructor(page, urls) {
     this.page = page;
-    this.url = url;
+    this.url = urls[0] ?? "";
     page.setDefaultTimeout(60_000);
     page.on("pageerror", (error) => this.faults.push(error.message));
     page.on("dialog", (dialog) => {
@@ -40,7 +40,7 @@ export class Tab {
       if (/Content Security Policy|Trusted/.test(message.text())) this.faults.push(message.text());
     });
     page.on("request", (request) => {
-      if (new URL(request.url()).origin !== url) this.faults.push(request.url());
+      if (!urls.includes(new URL(request.url()).origin)) this.faults.push(request.url());
     });
   }
 

@@ -1,17 +1,18 @@
 // Signs the user in and out, and shows the page that the address names.
 
-import { Api, ApiError } from "./api.js";
+import { Api, ApiError, persistently } from "./api.js";
 import { clusterPage } from "./cluster/page.js";
+import { Coordinators } from "./coordinators.js";
 import { documentsPage } from "./documents/page.js";
 import { element, show } from "./dom.js";
 import { currentLink, link } from "./links.js";
 import { Downloads } from "./query/download.js";
 import { queryPage } from "./query/page.js";
 import { brand, signInForm } from "./sign-in.js";
-import { button, note, placeholder, problem } from "./widgets.js";
+import { button, note, notice, placeholder, problem, recovering } from "./widgets.js";
 
 const TOKEN = "spinecut.token";
-const RETRY_MILLIS = 2000;
+const OWNER = "spinecut.owner";
 const PAGES = /** @type {const} */ ([
   { name: "query", title: "Query", build: queryPage },
   { name: "documents", title: "Documents", build: documentsPage },
@@ -20,39 +21,74 @@ const PAGES = /** @type {const} */ ([
 
 let session = new AbortController();
 let visit = new AbortController();
+const connection = element("div", { class: "stack downloads" });
+const coordinators = new Coordinators(showConnection);
+
+/**
+ * @param {string} base
+ * @param {boolean} answers
+ */
+function showConnection(base, answers) {
+  const state = `${base} ${answers}`;
+  if (connection.dataset.state === state) return;
+  connection.dataset.state = state;
+  const there = element("a", { href: base }, base);
+  // The address changes with each query.
+  there.addEventListener("click", () => there.setAttribute("href", base + location.hash));
+  show(
+    connection,
+    !answers && notice("The coordinator isn't answering. Looking for another…"),
+    answers && base && notice("This page's coordinator was lost. It goes on through ", there),
+  );
+}
 
 /** @param {string} token */
 async function signIn(token) {
   session.abort();
   session = new AbortController();
   const { signal } = session;
-  const api = new Api(token, signOut);
-  try {
+  const api = new Api(token, endSession, coordinators);
+  const introduce = async () => {
     const caller = await api.call("GET", "whoami", signal);
+    // A coordinator of an earlier release has no such list.
+    const { urls } = await api.call("GET", "coordinators", signal).catch(() => ({ urls: [] }));
+    coordinators.learn(urls);
+    return caller;
+  };
+  /** @param {ApiError} error */
+  const showWait = (error) => {
+    const leave = button("Sign out", signOut);
+    show(
+      document.body,
+      element("div", { class: "card sign-in" }, brand(), recovering(error), leave),
+    );
+  };
+  try {
+    const caller = await persistently(introduce, signal, showWait);
+    signal.throwIfAborted();
+    // Drafts outlast a token, but pass only to the same user's next one.
+    if (sessionStorage.getItem(OWNER) !== caller.user) sessionStorage.clear();
+    sessionStorage.setItem(OWNER, caller.user);
     sessionStorage.setItem(TOKEN, token);
     const downloads = new Downloads(api, signal);
     window.onhashchange = () => showPage(api, caller, downloads);
     await showPage(api, caller, downloads);
   } catch (error) {
-    if (signal.aborted || !(error instanceof ApiError)) return;
-    if (sessionStorage.getItem(TOKEN) !== token) return signOut(error);
-    // Only a refusal of the token ends a session, and takes its drafts with it.
-    const wait = element("div", { class: "card sign-in" }, brand(), problem(error));
-    wait.append(
-      note("Trying again…"),
-      button("Sign out", () => signOut()),
-    );
-    show(document.body, wait);
-    setTimeout(() => signal.aborted || signIn(token), RETRY_MILLIS);
+    if (!signal.aborted && error instanceof ApiError) endSession(error);
   }
 }
 
+function signOut() {
+  sessionStorage.clear();
+  endSession();
+}
+
 /** @param {Error} [reason] */
-function signOut(reason) {
+function endSession(reason) {
   session.abort();
   visit.abort();
   window.onhashchange = null;
-  sessionStorage.clear();
+  sessionStorage.removeItem(TOKEN);
   document.title = "Spinecut";
   show(document.body, signInForm(signIn, reason));
   document.querySelector("input")?.focus();
@@ -78,13 +114,14 @@ async function showPage(api, caller, downloads) {
     brand(),
     element("nav", {}, ...tabs),
     note(`${caller.user} · ${caller.role}`),
-    button("Sign out", () => signOut()),
+    button("Sign out", signOut),
   );
   const main = element("main", {}, placeholder("Loading…"));
   document.title = `${page.title} · Spinecut`;
-  show(document.body, bar, downloads.element, main);
+  show(document.body, bar, connection, downloads.element, main);
   try {
-    show(main, await page.build({ api, parameters, downloads, signal }));
+    const build = () => page.build({ api, parameters, downloads, signal });
+    show(main, await persistently(build, signal, (error) => show(main, recovering(error))));
     main.querySelector("textarea")?.focus();
   } catch (error) {
     if (!signal.aborted) show(main, problem(error));
@@ -102,4 +139,4 @@ window.addEventListener("pageshow", (event) => event.persisted && location.reloa
 
 const token = sessionStorage.getItem(TOKEN);
 if (token) signIn(token);
-else signOut();
+else endSession();

@@ -10,6 +10,9 @@
  * @typedef {{level: number, name: string | null, count: number, types: string[], sample: string,
  *   repeatsLevel?: number}} OutlineEntry
  * @typedef {{nodes: number, complete: boolean, entries: OutlineEntry[]}} Outline
+ * @typedef {{id: string, state: string, failure?: string, rows: string, key: string,
+ *   columns: string[], rowCount?: number, storedBytes?: number, uses: number,
+ *   automatic: boolean}} Projection
  * @typedef {{from: number, to: number, elements: number}} DepthBand
  * @typedef {Version & {versions: number[], names: Name[], unlistedNodes: number,
  *   depths: DepthBand[]}} Description
@@ -21,6 +24,7 @@
  * @typedef {{superstep: number, tasks: number, doneTasks: number, millis: number,
  *   queued: boolean, timeline: Superstep[]}} Progress
  * @typedef {{supersteps: number, tasks: number, retriedTasks: number, hedgedTasks: number,
+ *   relievedTasks: number, projections?: string[],
  *   summaryBytes: number, millis: number, queuedMillis: number, reused?: boolean,
  *   diskBytes: number, diskWaitMillis: number, timeline: Superstep[]}} Stats
  *
@@ -33,10 +37,12 @@
  *
  * @typedef {{id: string, document: string, version: number, query: string,
  *   versions?: {document: string, version: number}[]}} Heading
- * @typedef {Heading & {state: string, submitted: string, error?: string}} PastQuery
+ * @typedef {Heading & {state: string, submitted: string, error?: string,
+ *   unattended?: boolean}} PastQuery
  * @typedef {Heading & {state: "running", progress: Progress}} Running
  * @typedef {Heading & {state: "done", answer: string | Table, type: string, hints: string[],
- *   stats: Stats, abridgedParameters?: Record<string, string>}} Done
+ *   stats: Stats, abridgedParameters?: Record<string, string>,
+ *   analysis?: {text: string}}} Done
  *
  * @typedef {{id: string, role: string, machine: string, rack: string, address: string,
  *   state: string, voter?: string, freeBytes: number}} Member

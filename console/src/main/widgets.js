@@ -86,6 +86,11 @@ export function retrying(cause) {
   return notice(`Trying again for up to 30 seconds, because ${cause.message}`);
 }
 
+/** @param {Error} cause of a request that is sent again for as long as it takes */
+export function recovering(cause) {
+  return element("div", { class: "stack" }, problem(cause), note("Trying again…"));
+}
+
 /** @param {unknown} error */
 export function problem(error) {
   return element(

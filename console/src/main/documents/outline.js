@@ -1,6 +1,7 @@
+import { persistently } from "../api.js";
 import { element, show } from "../dom.js";
 import { count } from "../format.js";
-import { card, note, placeholder, problem, table } from "../widgets.js";
+import { card, note, placeholder, problem, recovering, table } from "../widgets.js";
 
 /** @import { Outline, OutlineEntry, PageContext, Version } from "../types.js" */
 
@@ -18,9 +19,11 @@ export function outlineCard({ api, signal }, { document, version }) {
     show(scope, !complete && note(`of the first ${count(nodes)} nodes`));
     show(body, table(["Name", "Count", "Types", "Sample"], [1], entries.map(row)));
   };
-  api
-    .call("GET", `documents/${encodeURIComponent(document)}/outline?version=${version}`, signal)
-    .then(draw, (error) => show(body, problem(error)));
+  const path = `documents/${encodeURIComponent(document)}/outline?version=${version}`;
+  const ask = () => api.call("GET", path, signal);
+  persistently(ask, signal, (error) => show(body, recovering(error))).then(draw, (error) =>
+    show(body, problem(error)),
+  );
   return card("Outline", scope, body);
 }
 

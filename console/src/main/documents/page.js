@@ -5,6 +5,7 @@ import { card, figures, note, placeholder } from "../widgets.js";
 import { depthPlot } from "./depth-plot.js";
 import { namesCard } from "./names.js";
 import { outlineCard } from "./outline.js";
+import { projectionsCard } from "./projections.js";
 
 /** @import { Description, PageContext, Version } from "../types.js" */
 
@@ -27,12 +28,7 @@ export async function documentsPage({ api, parameters, signal }) {
   );
   const entries = documents.map((each) => entry(each, each.document === name));
   const list = card("Documents", null, element("div", { class: "list" }, ...entries));
-  return element(
-    "div",
-    { class: "columns list-first" },
-    list,
-    details(described, outlineCard({ api, signal }, described)),
-  );
+  return element("div", { class: "columns list-first" }, list, details({ api, signal }, described));
 }
 
 export function noDocuments() {
@@ -54,10 +50,10 @@ function entry({ document, format, nodes, depth }, current) {
 }
 
 /**
+ * @param {Pick<PageContext, "api" | "signal">} context
  * @param {Description} described
- * @param {HTMLElement} outline
  */
-function details(described, outline) {
+function details(context, described) {
   const { document, version } = described;
   const options = described.versions.map((each) =>
     element("option", { value: each, selected: each === version }, `version ${each}`),
@@ -86,7 +82,8 @@ function details(described, outline) {
     "div",
     { class: "stack" },
     card(document, actions, sizes),
-    outline,
+    outlineCard(context, described),
+    projectionsCard(context, document),
     card("Depth profile", note("elements per level, by depth"), depthPlot(described.depths)),
     namesCard(described),
   );

@@ -50,6 +50,18 @@ function verdictOn(share, superstep, median, running) {
   return overtaken || slow ? "straggler" : "work";
 }
 
+/**
+ * A worker's count has all the tasks that it took over. Only the superstep tells the hedges of a
+ * late worker's from the relief of a sound one.
+ *
+ * @param {Pick<Share, "hedges">} share
+ * @param {Pick<Superstep, "hedgedTasks">} superstep
+ */
+export function takeOverOf(share, superstep) {
+  if (share.hedges === 0) return null;
+  return superstep.hedgedTasks > 0 ? "hedge" : "relief";
+}
+
 /** @param {Lane} lane */
 function hadTrouble(lane) {
   return lane.bars.some((bar) => bar.verdict !== "work");

@@ -4,18 +4,15 @@ import { element, show } from "../dom.js";
 import { count } from "../format.js";
 import { button, note, problem } from "../widgets.js";
 import { shownValue, startTag } from "./cells.js";
-import { answerOf, newQueryId, PAGE_ROWS, pageOf } from "./requests.js";
+import { followUp } from "./requests.js";
 
 /** @import { NodeCell, Table } from "../types.js" */
 
 /**
- * The version that a node is from.
+ * The query that a node is from.
  *
- * @typedef {{api: import("../api.js").Api, document: string, version: number,
- *   signal: AbortSignal}} Source
+ * @typedef {{api: import("../api.js").Api, id: string, signal: AbortSignal}} Source
  */
-
-const UNLISTED = "(: unlisted :) ";
 
 /** @type {Record<string, (self: string) => string>} */
 const RELATIVES = {
@@ -42,11 +39,11 @@ export function nodeView(node, source) {
   const buttons = view.appendChild(element("div", { class: "row" }));
   for (const [label, queryOf] of Object.entries(RELATIVES)) {
     const list = element("ul", { "aria-label": label, hidden: true });
-    const query = UNLISTED + queryOf(pathTo(node));
+    const query = queryOf(pathTo(node));
     const flip = () => {
       list.hidden = !list.hidden;
       toggle.setAttribute("aria-expanded", String(!list.hidden));
-      if (list.childElementCount === 0) extend(list, source, query, newQueryId(), 0);
+      if (list.childElementCount === 0) extend(list, source, query, 0);
     };
     const toggle = buttons.appendChild(button(label, flip, { "aria-expanded": "false" }));
     view.append(list);
@@ -66,21 +63,16 @@ function pathTo({ position }) {
  * @param {HTMLElement} tag
  * @param {HTMLElement} value
  */
-async function showWhole(node, { api, document, version, signal }, tag, value) {
-  const ignore = () => undefined;
-  /** @type {(id: string, query: string) => ReturnType<typeof answerOf>} */
-  const ask = (id, query) =>
-    answerOf(api, id, { document, version, query: UNLISTED + query }, ignore, signal);
+async function showWhole(node, { api, id, signal }, tag, value) {
   const textOf = node.jsonType === "array" || node.jsonType === "object" ? "serialize" : "string";
   try {
     if (Object.keys(node.attributes).length > 0) {
-      const id = newQueryId();
-      await ask(id, pathTo(node));
-      const { rows } = await pageOf(api, id, { offset: 0, limit: 1, whole: true }, signal, ignore);
+      const whole = await followUp(api, id, { query: pathTo(node), whole: true }, signal);
+      const { rows } = /** @type {Table} */ (whole);
       show(tag, startTag(/** @type {NodeCell} */ (rows[0]?.[0])));
     }
     if (node.text.endsWith("…")) {
-      const { answer } = await ask(newQueryId(), `${textOf}(${pathTo(node)})`);
+      const answer = await followUp(api, id, { query: `${textOf}(${pathTo(node)})` }, signal);
       show(value, shownValue({ ...node, text: String(answer) }));
     }
   } catch (error) {
@@ -94,25 +86,19 @@ async function showWhole(node, { api, document, version, signal }, tag, value) {
  * @param {HTMLElement} list
  * @param {Source} source
  * @param {string} query
- * @param {string} id
  * @param {number} offset
  */
-async function extend(list, source, query, id, offset) {
-  const { api, document, version, signal } = source;
+async function extend(list, source, query, offset) {
+  const { api, id, signal } = source;
   const last = list.appendChild(element("li", {}, note("Loading…")));
   /** @type {(label: string, from: number) => HTMLElement} */
   const goOn = (label, from) =>
     button(label, () => {
       last.remove();
-      extend(list, source, query, id, from);
+      extend(list, source, query, from);
     });
-  const ignore = () => undefined;
   try {
-    const page = /** @type {Table} */ (
-      offset === 0
-        ? (await answerOf(api, id, { document, version, query }, ignore, signal)).answer
-        : await pageOf(api, id, { offset, limit: PAGE_ROWS }, signal, ignore)
-    );
+    const page = /** @type {Table} */ (await followUp(api, id, { query, offset }, signal));
     for (const [cell] of page.rows) {
       last.before(element("li", {}, nodeView(/** @type {NodeCell} */ (cell), source)));
     }

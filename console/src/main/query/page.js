@@ -7,9 +7,8 @@ import { Drafts } from "./drafts.js";
 import { Editor } from "./editor.js";
 import { QueryHistory } from "./history.js";
 import { faultIn, parametersIn } from "./parameters.js";
-import { answerOf, newQueryId } from "./requests.js";
+import { answerOf, newQueryId, parametersOf } from "./requests.js";
 import { resultCard } from "./result.js";
-import { keepParameters, parametersOf } from "./sent-parameters.js";
 import { finishedTimeline, liveTimeline } from "./timeline.js";
 
 /** @import { Heading, PageContext, Running, Version } from "../types.js" */
@@ -57,6 +56,7 @@ class QueryPage {
     input: () => this.#edited(),
   });
   #runButton = button("Run", () => this.#run(), { class: "primary", title: "Ctrl+Enter" });
+  #analyzeButton = button("Analyze", () => this.#run(true), { title: "Run, and time each step" });
   #cancelButton = button("Cancel", () => this.#cancel(), { hidden: true });
   #plan = element("div", { class: "stack" });
   #caption = element("div", { class: "stack" });
@@ -98,6 +98,7 @@ class QueryPage {
       this.#document.element,
       element("label", { class: "row" }, note("version"), this.#version),
       button("Explain", () => this.#explain()),
+      this.#analyzeButton,
       this.#cancelButton,
       this.#runButton,
     );
@@ -157,14 +158,26 @@ class QueryPage {
     this.#edited();
   }
 
+  /** An error is of the form as it was, and any field may be the one that corrects it. */
+  #dropErrors() {
+    this.#editor.clearError();
+    this.#parameters.setCustomValidity("");
+    for (const place of [this.#plan, this.#output])
+      place.querySelector(":scope > .problem")?.remove();
+  }
+
   #edited() {
+    this.#dropErrors();
     this.#keep(true);
     this.#setAddress({ document: this.#document.name });
     this.#dropPlan();
     const query = this.#editor.text;
     if (query.trim() === "") return;
+    const asked = this.#plans;
     this.#checkTimer = window.setTimeout(() => {
-      this.#planOf(query).catch((error) => this.#editor.showError(error, query));
+      this.#planOf(query).catch(
+        (error) => asked === this.#plans && this.#editor.showError(error, query),
+      );
     }, CHECK_AFTER_MILLIS);
   }
 
@@ -214,21 +227,21 @@ class QueryPage {
     }
   }
 
-  #run() {
+  #run(analyze = false) {
     const { document, version, query, parameters } = this.#form;
     this.#parameters.setCustomValidity(faultIn(parameters));
     const fields = [this.#version, this.#parameters];
     if (this.#runButton.disabled || !fields.every((field) => field.reportValidity())) return;
     this.#shown = this.#form;
     this.#keep(true);
-    this.#editor.clearError();
+    this.#dropErrors();
     const id = newQueryId();
-    keepParameters(id, parameters);
     this.#follow(id, {
       document,
       query,
       version: version ? Number(version) : undefined,
       parameters: parametersIn(parameters),
+      analyze,
     });
   }
 
@@ -243,8 +256,8 @@ class QueryPage {
   /** @param {Heading} past */
   #reopen(past) {
     // A position means another node in another version.
-    this.#load(past, past.query.includes("has-position") ? String(past.version) : "");
-    this.#follow(past.id, null);
+    const version = past.query.includes("has-position") ? String(past.version) : "";
+    this.#follow(past.id, null, this.#load(past, version));
   }
 
   /** @param {Form} form */
@@ -258,13 +271,19 @@ class QueryPage {
    * @param {Heading} heading
    * @param {string} version as the user chose it, which may be none
    */
-  #load({ id, document, query }, version) {
-    const parameters = parametersOf(id);
-    this.#shown = { document, version, query, parameters };
-    this.#drafts.makeWayFor(this.#shown);
-    this.#fill(this.#shown);
+  async #load({ id, document, query }, version) {
+    const shown = { document, version, query, parameters: "" };
+    this.#shown = shown;
+    this.#drafts.makeWayFor(shown);
+    this.#fill(shown);
     this.#keep(false);
     this.#dropPlan();
+    if (!query.includes("external")) return;
+    // If this fails, so does the request for the answer, which says why.
+    shown.parameters = await parametersOf(this.#api, id, this.#signal).catch(() => "");
+    if (this.#shown !== shown || this.#parameters.value !== "") return;
+    this.#parameters.value = shown.parameters;
+    this.#recorded();
   }
 
   /** A text is safe from being pushed out of the form only once the history has it. */
@@ -277,8 +296,9 @@ class QueryPage {
    *
    * @param {string} id
    * @param {Parameters<typeof answerOf>[2]} request
+   * @param {Promise<void>} [loading] ends once the form has all of the query
    */
-  async #follow(id, request) {
+  async #follow(id, request, loading) {
     this.#watch.abort();
     this.#watch = new AbortController();
     const signal = AbortSignal.any([this.#signal, this.#watch.signal]);
@@ -286,8 +306,11 @@ class QueryPage {
     this.#setAddress({ id });
     const { version } = this.#form;
     /** @param {Heading} heading */
-    const introduce = (heading) => (this.#shown ? this.#recorded() : this.#load(heading, version));
-    this.#runButton.disabled = true;
+    const introduce = (heading) => {
+      if (this.#shown) this.#recorded();
+      else loading = this.#load(heading, version);
+    };
+    this.#runButton.disabled = this.#analyzeButton.disabled = true;
     this.#cancelButton.hidden = true;
     show(this.#output);
     /** @param {Running} running */
@@ -305,9 +328,13 @@ class QueryPage {
     try {
       const done = await answerOf(this.#api, id, request, onProgress, signal, onRetry);
       introduce(done);
+      await loading;
+      signal.throwIfAborted();
       show(
         this.#output,
         resultCard(this.#api, done, this.#downloads, signal),
+        done.analysis &&
+          card("Analysis", null, element("pre", { class: "body" }, done.analysis.text)),
         finishedTimeline(done.stats),
       );
     } catch (error) {
@@ -321,7 +348,7 @@ class QueryPage {
       show(this.#output, !inPlace && problem(error));
     }
     if (this.#shown) this.#label();
-    this.#runButton.disabled = false;
+    this.#runButton.disabled = this.#analyzeButton.disabled = false;
     this.#cancelButton.hidden = true;
     this.#history.refresh(id);
   }

@@ -27,8 +27,8 @@ export function newQueryId() {
  *
  * @param {Api} api
  * @param {string} id
- * @param {{document: string, query: string, version?: number, parameters?: object} | null} request
- *   null for a query that was submitted earlier
+ * @param {{document: string, query: string, version?: number, parameters?: object,
+ *   analyze?: boolean} | null} request null for a query that was submitted earlier
  * @param {(running: Running) => void} onProgress
  * @param {AbortSignal} signal
  * @param {(cause: Error) => void} [onRetry]
@@ -36,8 +36,9 @@ export function newQueryId() {
  */
 export async function answerOf(api, id, request, onProgress, signal, onRetry) {
   const path = `queries/${encodeURIComponent(id)}?wait=${POLL_MILLIS}`;
-  const submit = () =>
-    api.call("PUT", `${path}&hold=true`, signal, { ...request, limit: PAGE_ROWS });
+  const { analyze, ...body } = request ?? {};
+  const flags = analyze ? "&hold=true&analyze=true" : "&hold=true";
+  const submit = () => api.call("PUT", path + flags, signal, { ...body, limit: PAGE_ROWS });
   // Polling with GET keeps the audit log to a line at each end of the query.
   const poll = () => api.call("GET", path, signal);
   const deadlines = new Map();
@@ -71,14 +72,44 @@ export function holdVersions(api, id, signal) {
  *
  * @param {Api} api
  * @param {string} id
- * @param {{offset: number, limit: number, whole?: boolean}} rows
+ * @param {{offset: number, limit: number}} rows
  * @param {AbortSignal} signal
  * @param {(cause: Error) => void} onRetry
  * @returns {Promise<Table>}
  */
-export async function pageOf(api, id, { offset, limit, whole }, signal, onRetry) {
+export async function pageOf(api, id, { offset, limit }, signal, onRetry) {
   const path = `queries/${encodeURIComponent(id)}?offset=${offset}&limit=${limit}`;
-  return (await whenDone(api, whole ? `${path}&whole=true` : path, signal, onRetry)).answer;
+  return (await whenDone(api, path, signal, onRetry)).answer;
+}
+
+/**
+ * The answer to another text on the version that a query read, which a retention may have removed.
+ *
+ * @param {Api} api
+ * @param {string} id
+ * @param {{query: string, offset?: number, whole?: boolean}} request
+ * @param {AbortSignal} signal
+ * @returns {Promise<string | Table>}
+ */
+export async function followUp(api, id, request, signal) {
+  const path = `queries/${encodeURIComponent(id)}/follow-up`;
+  const ask = () => api.compute(path, signal, { ...request, limit: PAGE_ROWS });
+  return (await patiently(ask, new Map(), signal)).answer;
+}
+
+/**
+ * A query's parameters as a user would type them. They stay text, which keeps every digit.
+ *
+ * @param {Api} api
+ * @param {string} id
+ * @param {AbortSignal} signal
+ */
+export async function parametersOf(api, id, signal) {
+  const ask = () => api.bytes(`queries/${encodeURIComponent(id)}/parameters`, signal);
+  const json = await (await patiently(ask, new Map(), signal)).text();
+  // Strings are matched whole, so that only the punctuation between them gets a space.
+  const spaced = json.replace(/"(?:[^"\\]|\\.)*"|[:,]/g, (it) => (it.length === 1 ? `${it} ` : it));
+  return json === "{}" ? "" : spaced;
 }
 
 /**

@@ -1,5 +1,6 @@
 import { element, show } from "../dom.js";
 import { count } from "../format.js";
+import { link } from "../links.js";
 import { button, card, note, placeholder, problem, retrying, table } from "../widgets.js";
 import { nodeView } from "./node.js";
 import { holdVersions, PAGE_ROWS, pageOf } from "./requests.js";
@@ -21,7 +22,12 @@ export function resultCard(api, done, downloads, signal) {
   const given = Object.entries(done.abridgedParameters ?? {}).map(([name, values]) =>
     element("p", { class: "hint" }, "With ", element("code", {}, `$${name} := ${values}`)),
   );
-  const hints = [...given, ...done.hints.map((hint) => element("p", { class: "hint" }, hint))];
+  const read = (done.stats.projections ?? []).map((id) => {
+    const href = link("documents", { document: done.document });
+    return element("p", { class: "hint" }, "Read from the projection ", element("a", { href }, id));
+  });
+  const advice = done.hints.map((hint) => element("p", { class: "hint" }, hint));
+  const hints = [...given, ...read, ...advice];
   if (done.type === "empty" || (typeof answer !== "string" && answer.total === 0)) {
     return card("Result", source, placeholder("The answer is an empty sequence."), ...hints);
   }
@@ -47,9 +53,9 @@ export function resultCard(api, done, downloads, signal) {
  * @param {Table} first
  * @param {AbortSignal} signal
  */
-function pager(api, { id, document, version, versions }, first, signal) {
+function pager(api, { id, versions }, first, signal) {
   // A node doesn't say which of several documents it is from.
-  const source = versions ? null : { api, document, version, signal };
+  const source = versions ? null : { api, id, signal };
   const view = element("div");
   /**
    * Pages of large rows come short, so the way back is remembered and not worked out.

@@ -3,7 +3,7 @@
 import { element, shape } from "../dom.js";
 import { bytes, count, counted, duration } from "../format.js";
 import { card, legend, note, placeholder } from "../widgets.js";
-import { lanesOf } from "./lanes.js";
+import { lanesOf, takeOverOf } from "./lanes.js";
 
 /** @import { Progress, Stats, Superstep } from "../types.js" */
 /** @import { Bar, Lane } from "./lanes.js" */
@@ -14,6 +14,7 @@ const RIGHT = WIDTH - 28;
 const TOP = 24;
 const LANE = 24;
 const MOST_LANES = 16;
+const MARKS = { hedge: "l7 7-7 7-7-7z", relief: "l7 13h-14z" };
 
 /** @param {Progress} progress */
 export function liveTimeline({ queued, superstep, doneTasks, tasks, millis, timeline }) {
@@ -37,6 +38,7 @@ export function finishedTimeline(stats) {
     counted(stats.supersteps, "superstep"),
     counted(stats.tasks, "task"),
     `${count(stats.hedgedTasks)} hedged`,
+    stats.relievedTasks > 0 && `${count(stats.relievedTasks)} relieved`,
     `${count(stats.retriedTasks)} retried`,
     `${bytes(stats.summaryBytes)} of summaries`,
     stats.diskBytes > 0 && `${bytes(stats.diskBytes)} from disk`,
@@ -75,6 +77,7 @@ function chart(timeline, millis, live) {
     straggler: "straggler",
     failure: "tasks failed",
     hedge: "was sent hedges",
+    relief: "relieved busy workers",
     retry: "was sent retries",
   });
   keys.append(note("gaps are the coordinator's supersteps"));
@@ -123,18 +126,19 @@ function barView({ superstep, share, verdict }, x, y) {
   const facts = [
     `${share.worker}: ${counted(share.tasks, "task")} in ${duration(share.millis)}`,
     `${counted(share.results, "result")} used`,
-    counted(share.hedges, "hedge"),
+    `${counted(share.hedges, "task")} taken over`,
     counted(share.retries, "retry", "retries"),
     counted(share.failures, "failure"),
   ];
   const right = left + width;
+  const taking = takeOverOf(share, superstep);
   const retryAt = right - (share.hedges > 0 ? 24 : 9);
   return shape(
     "g",
     {},
     shape("title", {}, facts.join(", ")),
     shape("rect", { class: verdict, x: left, y: y + 3, width, height: LANE - 8, rx: 3 }),
-    share.hedges > 0 && shape("path", { class: "hedge", d: `M${right - 9} ${y + 4}l7 7-7 7-7-7z` }),
+    taking && shape("path", { class: taking, d: `M${right - 9} ${y + 4}${MARKS[taking]}` }),
     share.retries > 0 && shape("circle", { class: "retry", cx: retryAt, cy: y + 11, r: 5 }),
   );
 }

@@ -1,10 +1,10 @@
 package io.spinecut.cli.command;
 
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import io.spinecut.cli.output.Terminal;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(

@@ -1,14 +1,14 @@
 package io.spinecut.cli.command;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.client.JsonObject;
 import io.spinecut.client.Request;
 import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

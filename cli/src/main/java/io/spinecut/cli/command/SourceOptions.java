@@ -1,11 +1,11 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.formats.input.JobMarkers;
 import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Source;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.input.InputFormat;
+import io.spinecut.formats.input.JobMarkers;
 import io.spinecut.formats.input.Reading;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.Limits;

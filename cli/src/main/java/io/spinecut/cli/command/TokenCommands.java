@@ -3,8 +3,8 @@ package io.spinecut.cli.command;
 import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
-import io.spinecut.client.JsonObject;
 import io.spinecut.client.Administration;
+import io.spinecut.client.JsonObject;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -27,12 +27,18 @@ final class TokenCommands extends Documented {
 
   @Command(
       description = "Print a new token. It is never shown again.",
-      footer = {"  spinecut token create ada --role write", "  spinecut token create bo --documents 'forum-*' --writes 'bo-*'"})
+      footer = {
+        "  spinecut token create ada --role write",
+        "  spinecut token create bo --documents 'forum-*' --writes 'bo-*'"
+      })
   static final class Create extends ClientCommand {
     @Parameters(paramLabel = "USER", description = "Whose token it is.")
     String user;
 
-    @Option(names = "--role", paramLabel = "read|write|admin", description = "Default: read, or write with --writes.")
+    @Option(
+        names = "--role",
+        paramLabel = "read|write|admin",
+        description = "Default: read, or write with --writes.")
     @Nullable String role;
 
     @Option(
@@ -89,12 +95,15 @@ final class TokenCommands extends Documented {
 
     @Override
     protected void run() throws IOException {
-      TextTable.of(client().admin().tokens(), "id", "user", "role", "documents", "expires", "writes")
+      TextTable.of(
+              client().admin().tokens(), "id", "user", "role", "documents", "expires", "writes")
           .print(terminal);
     }
   }
 
-  @Command(description = "Revoke a token, and cancel its running queries.", footer = "  spinecut token revoke 3f9a1c07d2e4")
+  @Command(
+      description = "Revoke a token, and cancel its running queries.",
+      footer = "  spinecut token revoke 3f9a1c07d2e4")
   static final class Revoke extends ClientCommand {
     @Parameters(paramLabel = "ID", description = "As 'token ls' shows it.")
     String id;

@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@link Routes} over HTTP, each behind the {@link Guard}, and the console. */
 public final class ApiServer implements AutoCloseable {
   /** Where to listen; with TLS if there is a key. */
-  public record Listener(String host, int port, @Nullable KeyManager key, ConsoleFailover failover) {
+  public record Listener(
+      String host, int port, @Nullable KeyManager key, ConsoleFailover failover) {
     /** One that knows of no other coordinator. */
     public Listener(String host, int port, @Nullable KeyManager key) {
       this(host, port, key, new ConsoleFailover(List::of));
@@ -156,9 +157,12 @@ public final class ApiServer implements AutoCloseable {
     config.jetty.modifyServletContextHandler(handler ->
         handler.addFilter(ApiServer::serveBlocking, "/*", EnumSet.of(DispatcherType.REQUEST)));
     config.routes.before(context ->
-        listener.failover().addHeaders(context
-            .header("X-Content-Type-Options", "nosniff")
-            .header("Cache-Control", "no-store")));
+        listener
+            .failover()
+            .addHeaders(
+                context
+                    .header("X-Content-Type-Options", "nosniff")
+                    .header("Cache-Control", "no-store")));
     config.routes.options("/v1/*", ConsoleFailover::answerPreflight);
     // Left to itself, Javalin answers 200 to a HEAD of any route.
     for (HandlerType method : List.of(HandlerType.GET, HandlerType.HEAD)) {

@@ -1,17 +1,17 @@
 package io.spinecut.cluster.api;
 
-import io.spinecut.cluster.queries.QueryService;
-import java.time.Instant;
-import io.spinecut.cluster.queries.PastErrors;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.queries.PastErrors;
+import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.QueryState;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.results.rows.Column;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.ToLongFunction;
 

@@ -2,7 +2,6 @@ package io.spinecut.cluster.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.cluster.queries.FollowUps;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +9,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.queries.FollowUps;
 import io.spinecut.cluster.queries.NamedDocuments;
 import io.spinecut.cluster.queries.PastErrors;
 import io.spinecut.cluster.queries.ProjectionChooser;

@@ -1,8 +1,5 @@
 package io.spinecut.cluster.api;
 
-import java.util.List;
-import io.spinecut.cluster.catalog.proto.QueryEntry;
-import io.spinecut.cluster.catalog.state.Refusals;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,7 +7,9 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
@@ -20,6 +19,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Making, listing and revoking tokens. */
@@ -59,7 +59,8 @@ public final class TokenRoutes {
   }
 
   private void create(Context context, Caller caller) throws IOException {
-    Token asked = grant(Requests.body(context, "user", "role", "documents", "writes", "expiresInSeconds"));
+    Token asked =
+        grant(Requests.body(context, "user", "role", "documents", "writes", "expiresInSeconds"));
     long end = caller.expiresAt();
     boolean outlastsMaker = end != 0 && (asked.getExpiresAt() == 0 || asked.getExpiresAt() > end);
     Token grant = withLifetime(outlastsMaker ? asked.toBuilder().setExpiresAt(end).build() : asked);

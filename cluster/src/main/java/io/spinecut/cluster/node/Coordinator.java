@@ -1,11 +1,10 @@
 package io.spinecut.cluster.node;
 
-import java.util.stream.Stream;
-import io.spinecut.cluster.api.ConsoleFailover;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
 import io.spinecut.cluster.api.Arrivals;
+import io.spinecut.cluster.api.ConsoleFailover;
 import io.spinecut.cluster.api.DerivationRoutes;
 import io.spinecut.cluster.api.DocumentRoutes;
 import io.spinecut.cluster.api.Guard;
@@ -74,6 +73,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Puts a coordinator together. It keeps nothing durable but its audit log and its witness. */
 final class Coordinator {

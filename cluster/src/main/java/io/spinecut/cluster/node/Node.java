@@ -174,7 +174,8 @@ public final class Node implements AutoCloseable {
               config.host(),
               config.port(),
               identity,
-              List.of(voter.service(), voter.relay(), witness, new RecentAnswers(), appends, apis)));
+              List.of(
+                  voter.service(), voter.relay(), witness, new RecentAnswers(), appends, apis)));
       own = new OwnVoter(voterConfig(config).address(), voter.service());
     }
     Catalog catalog = parts.add(RemoteCatalog.connect(channels, voters, witness, own));
@@ -189,7 +190,8 @@ public final class Node implements AutoCloseable {
     }
     if (config.servesApi()) {
       BooleanSupplier leads = own == null ? () -> false : own::leads;
-      api = Coordinator.start(config, identity, link, leads, appends, apis, failure::complete, parts);
+      api =
+          Coordinator.start(config, identity, link, leads, appends, apis, failure::complete, parts);
       apis.announce(config.apiUrl(api.url().getPort()));
     }
     LOG.atInfo()

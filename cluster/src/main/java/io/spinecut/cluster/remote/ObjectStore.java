@@ -1,8 +1,8 @@
 package io.spinecut.cluster.remote;
 
-import io.spinecut.formats.input.JobMarkers;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
+import io.spinecut.formats.input.JobMarkers;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -127,7 +127,8 @@ class ClusterAdminTest {
     releaseTasks();
     assertThat(kept.get("/v1/queries/spared?wait=60000").answer()).isEqualTo("6");
     assertThat(kept.get("/v1/queries/early").answer()).isEqualTo("4");
-    assertThat(auditLines()).anyMatch(it -> it.contains("cancelledQueries") && it.contains("doomed"));
+    assertThat(auditLines())
+        .anyMatch(it -> it.contains("cancelledQueries") && it.contains("doomed"));
   }
 
   @Test
@@ -135,7 +136,8 @@ class ClusterAdminTest {
     ApiUser fay =
         holderOf(
             create(
-                Map.of("user", "fay", "role", "write", "documents", "shared-*", "writes", "fay-*")));
+                Map.of(
+                    "user", "fay", "role", "write", "documents", "shared-*", "writes", "fay-*")));
     var saving = Map.of("document", "shared-a", "query", "//a/name()");
     fay.post("/v1/documents/fay-names/from-query", saving).expect(201);
     String everything = "count(collection('*'))";

@@ -19,8 +19,8 @@ public record Caller(String name, Role role, String documents, String writes, lo
   }
 
   /**
-   * The owner of the caller's queries, results and uploads. Other globs make another, so that
-   * a token can neither see nor finish what a wider one of the same person began.
+   * The owner of the caller's queries, results and uploads. Other globs make another, so that a
+   * token can neither see nor finish what a wider one of the same person began.
    */
   public String user() {
     String globs = writes.isEmpty() ? documents : documents + ":" + writes;

@@ -489,7 +489,10 @@ public final class CatalogState {
           ledger.get(command.getGetQuery()).map(ledger::whole).ifPresent(result::setQuery);
       case LIST_QUERIES -> result.addAllQueries(ledger.recent(command));
       case ADD_TOKEN -> result.addTokens(tokens.add(command.getAddToken()));
-      case REVOKE_TOKEN -> result.addTokens(tokens.revoke(command.getRevokeToken())).addAllQueries(ledger.cancelAll(command.getRevokeToken()));
+      case REVOKE_TOKEN ->
+          result
+              .addTokens(tokens.revoke(command.getRevokeToken()))
+              .addAllQueries(ledger.cancelAll(command.getRevokeToken()));
       case LIST_TOKENS -> result.addAllTokens(tokens.list(command, result));
       case GET_TOKEN -> tokens.get(command.getGetToken()).ifPresent(result::addTokens);
       case GET_CHANGES -> result.setChanges(changes(command));

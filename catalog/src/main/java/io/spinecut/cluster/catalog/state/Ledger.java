@@ -1,7 +1,5 @@
 package io.spinecut.cluster.catalog.state;
 
-import java.util.Comparator;
-import io.spinecut.cluster.catalog.proto.Token;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Int64Value;
@@ -10,9 +8,11 @@ import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.SetReview;
+import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -104,7 +104,12 @@ final class Ledger {
     boolean briefly = list.getSenderFormat() >= QueryVersions.HOLDING_FORMAT;
     return history.first(Conventions.RECENT_QUERIES, user).stream()
         .map(id -> expireIfRestored(entries.get(user, id.getValue()).orElseThrow()))
-        .map(entry -> withLease(entry.toBuilder(), entry).clearAnswer().clearOptions().clearOptionsApart().build())
+        .map(entry ->
+            withLease(entry.toBuilder(), entry)
+                .clearAnswer()
+                .clearOptions()
+                .clearOptionsApart()
+                .build())
         .map(entry -> briefly ? QueryVersions.abridged(entry) : entry)
         .toList();
   }

@@ -10,15 +10,15 @@ import static io.spinecut.cluster.catalog.Samples.query;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spinecut.cluster.catalog.proto.Token;
-import io.spinecut.cluster.security.Tokens;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.security.Tokens;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,7 +57,9 @@ class LedgerTest {
     catalog.pin(under(token, "running"), LEASE);
     catalog.pin(under(token, "answered"), LEASE);
     catalog.record(USER, "answered", bytes("1"), LEASE);
-    assertThat(catalog.revokeToken(token.getId())).map(QueryEntry::getId).containsExactly("running");
+    assertThat(catalog.revokeToken(token.getId()))
+        .map(QueryEntry::getId)
+        .containsExactly("running");
     assertThat(catalog.record(USER, "running", bytes("1"), LEASE).getState())
         .isEqualTo(QueryEntry.State.CANCELLED);
     assertRefused("TOKEN_INVALID", () -> catalog.pin(under(token, "late"), LEASE));
