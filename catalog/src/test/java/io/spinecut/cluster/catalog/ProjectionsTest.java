@@ -62,6 +62,15 @@ class ProjectionsTest {
   }
 
   @Test
+  void rowsAndKeysMayBeLongerThanNames() {
+    String path = "/a".repeat(500);
+    var wide = ProjectionEntry.newBuilder().setDocument("doc").setRows(path).setKey(path);
+    assertThat(catalog.addProjection(wide.setId("wide").build()).getRows()).isEqualTo(path);
+    assertThatThrownBy(() -> catalog.addProjection(wide.setId(path).build()))
+        .hasMessageContaining("at most 256 characters");
+  }
+
+  @Test
   void aNewerBuildReplacesAnOlderOneAndNeverTheOtherWay() {
     Version first = ingest(catalog, build(1));
     ingest(catalog, "doc");

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Map;
@@ -71,13 +72,18 @@ public final class Limits {
       String field = entry.getKey().getName();
       switch (entry.getValue()) {
         case Message nested -> checkFields(nested);
-        case String text when field.equals("text") -> checkText(text);
+        case String text when isQueryText(message, field) -> checkText(text);
         case String name -> checkName(name);
         case ByteString bytes -> checkBytes(field, bytes);
         case Long millis when field.endsWith("millis") -> checkMillis(millis);
         default -> {}
       }
     }
+  }
+
+  private static boolean isQueryText(Message message, String field) {
+    return field.equals("text")
+        || (message instanceof ProjectionEntry && (field.equals("rows") || field.equals("key")));
   }
 
   private static void checkText(String text) {
