@@ -45,6 +45,11 @@ public interface ValueColumn {
   /** The values as numbers, if they are stored so and in one form. It reads no section. */
   @Nullable Timestamps timestamps();
 
+  /** True only if every value is an integer as it prints, and fits in a long. */
+  default boolean areAllLongs() {
+    return false;
+  }
+
   /** The values as instants, if they are stored so. It reads no section. */
   @Nullable ZonedTimes zonedTimes();
 
@@ -70,6 +75,11 @@ public interface ValueColumn {
 
   /** Whether it has a word index, and its values' lengths stored apart. It reads no section. */
   default boolean isIndexed() {
+    return false;
+  }
+
+  /** Whether {@link #characters} spares reading most of the text. It reads no section. */
+  default boolean hasStoredLengths() {
     return false;
   }
 

@@ -92,6 +92,11 @@ public final class ChosenTexts extends Texts {
             ofRest != null ? ofRest : others.oneByOne(rest));
   }
 
+  @Override
+  public @Nullable Surrogates surrogates(long[] rows) {
+    return soleSource(rows) instanceof Texts source ? source.surrogates(rows) : null;
+  }
+
   private Coded merged(Selection rows, Coded first, Coded rest) {
     long[] areFirst = rows.pack(mask);
     int[] codes = scratch.ints();

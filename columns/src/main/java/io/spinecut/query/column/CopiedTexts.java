@@ -80,6 +80,33 @@ public final class CopiedTexts {
     return into.set(bytes, starts[nth], starts[nth] + lengths[nth]);
   }
 
+  /** The mask of the places where two lists of as many strings have equal ones. */
+  public long[] equalTo(CopiedTexts other, long[] into) {
+    for (int first = 0; first < count; first += Long.SIZE) {
+      long alike = 0;
+      long beyondAWord = 0;
+      for (int at = Math.min(count, first + Long.SIZE) - 1; at >= first; at--) {
+        int length = lengths[at];
+        long head = Bytes.getLong(bytes, starts[at]) ^ Bytes.getLong(other.bytes, other.starts[at]);
+        int shared = Long.numberOfTrailingZeros(head) >>> 3;
+        int unlike = (length ^ other.lengths[at]) | (shared - Math.min(length, Long.BYTES)) >>> 31;
+        alike = alike << 1 | (unlike - 1) >>> 31;
+        beyondAWord = beyondAWord << 1 | (Long.BYTES - length) >>> 31;
+      }
+      for (long left = alike & beyondAWord; left != 0; left &= left - 1) {
+        int at = first + Long.numberOfTrailingZeros(left);
+        int from = other.starts[at];
+        Cancellation.pollIfLong(lengths[at]);
+        if (!Arrays.equals(
+            bytes, starts[at], starts[at] + lengths[at], other.bytes, from, from + lengths[at])) {
+          alike ^= Long.lowestOneBit(left);
+        }
+      }
+      into[first >>> 6] = alike;
+    }
+    return into;
+  }
+
   void list(StringSink into) {
     into.addAll(bytes, starts, lengths, count);
   }

@@ -28,6 +28,18 @@ public interface Members {
    */
   boolean find(long[] rows, int[] owners, Search into);
 
+  /** Those of cells that rows have been handed, so that several may have the same. */
+  record Shared(Transfer transfer, Scratch scratch, Cells<?> source) implements Members {
+    public Shared(Transfer transfer, Cells<?> source) {
+      this(transfer, transfer.from, source);
+    }
+
+    @Override
+    public boolean find(long[] rows, int[] owners, Search into) {
+      return false;
+    }
+  }
+
   /** Those of the totals of two cells on each row. */
   static @Nullable Members ofBoth(Scratch scratch, Cells<?> left, Cells<?> right) {
     return left.members() instanceof Members first && right.members() instanceof Members second
@@ -39,6 +51,10 @@ public interface Members {
 
   /** Those of the totals of some cells over an axis, on which some rows also see into the hole. */
   static @Nullable Members over(Shape shape, Axis axis, Cells<?> cells, boolean inHole) {
+    if (axis == Axis.PARENT) {
+      return new Shared(
+          Transfer.down(shape), cells.on(shape.scratch().and(cells.valid(), shape.real())));
+    }
     if (axis.looksOutside() || !(cells.members() instanceof Members below)) {
       return null;
     }

@@ -246,6 +246,24 @@ public final class StoredTexts extends Texts {
   }
 
   @Override
+  public @Nullable Surrogates surrogates(long[] rows) {
+    if (!parts().isEmpty()) {
+      return on(rows).surrogates(rows);
+    }
+    if (column == null || !scratch.isWithin(rows, present())) {
+      return null;
+    }
+    if (column.timestamps() instanceof Timestamps stored) {
+      Narrow ticks = Narrow.stored(scratch, present(), stored.ticks(), this::present);
+      return new Surrogates(Surrogates.Form.of(stored), ticks.where(rows));
+    }
+    if (column.areAllLongs()) {
+      return new Surrogates(Surrogates.Form.INTEGERS, numbers(rows));
+    }
+    return column.hasStoredLengths() ? new Surrogates(Surrogates.Form.LENGTHS, lengths(rows)) : null;
+  }
+
+  @Override
   public void forEachSource(long[] rows, BiConsumer<Texts, long[]> reader) {
     if (!parts().isEmpty()) {
       on(rows).forEachSource(rows, reader);

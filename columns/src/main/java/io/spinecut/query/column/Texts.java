@@ -296,7 +296,12 @@ public abstract class Texts {
         packed, bound, (wanted, into) -> readEach(wanted, bound, code -> rowOfCode[code], into));
   }
 
-  /** The same, or else a code for each row. */
+  /** Null unless the strings of some rows, one or more, all have them in one form. */
+  public @Nullable Surrogates surrogates(long[] rows) {
+    return null;
+  }
+
+  /** The {@link #coded} strings, or else a code for each row. */
   final Coded numbered(long[] rows) {
     return coded(rows) instanceof Coded coded ? coded : oneByOne(rows);
   }

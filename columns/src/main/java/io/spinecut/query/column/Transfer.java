@@ -34,7 +34,7 @@ public abstract class Transfer {
   public abstract long[] targetsOf(long[] rows);
 
   /** The other way round. */
-  abstract long[] sourcesOf(long[] targets);
+  public abstract long[] sourcesOf(long[] targets);
 
   /** Whether the n-th of some targets has the n-th of their sources. */
   abstract boolean pairsOff(long[] sources, long[] targets);
@@ -63,7 +63,7 @@ public abstract class Transfer {
       }
 
       @Override
-      long[] sourcesOf(long[] targets) {
+      public long[] sourcesOf(long[] targets) {
         return runs.parentsOf(targets);
       }
 
@@ -88,7 +88,7 @@ public abstract class Transfer {
       }
 
       @Override
-      long[] sourcesOf(long[] targets) {
+      public long[] sourcesOf(long[] targets) {
         return from.and(runs.itemsOf(targets), chosen);
       }
 
@@ -108,7 +108,7 @@ public abstract class Transfer {
       }
 
       @Override
-      long[] sourcesOf(long[] targets) {
+      public long[] sourcesOf(long[] targets) {
         return shape.seeing(Axis.CHILD, targets);
       }
 
@@ -133,7 +133,7 @@ public abstract class Transfer {
       }
 
       @Override
-      long[] sourcesOf(long[] targets) {
+      public long[] sourcesOf(long[] targets) {
         return shape.childrenAmong(chosen, targets);
       }
 
@@ -149,6 +149,87 @@ public abstract class Transfer {
         int[] taken = to.ints();
         for (int at = 0; at < sources.count(); at++) {
           taken[parents[at]] = at;
+        }
+        return values.take(taken, targets.count(), to);
+      }
+    };
+  }
+
+  /** To each item from the nearest candidate of its run, on an axis of siblings. */
+  public static Transfer fromNearest(Runs runs, Axis axis, long[] candidates) {
+    return new Transfer(runs.items, runs.items) {
+      @Override
+      public long[] targetsOf(long[] rows) {
+        return runs.seeingUpTo(axis, from.and(rows, candidates), candidates);
+      }
+
+      @Override
+      public long[] sourcesOf(long[] targets) {
+        return from.and(runs.seeingUpTo(axis.inverse(), targets, candidates), candidates);
+      }
+
+      @Override
+      boolean pairsOff(long[] sources, long[] targets) {
+        return from.count(sources) == to.count(targets);
+      }
+
+      /** A target's place among the sources tells which is its own. */
+      @Override
+      Integers rearrange(Integers values, Selection sources, Selection targets) {
+        int[] taken = to.ints();
+        int self = axis == Axis.PRECEDING_SIBLING ? 0 : 1;
+        int before = self - 1;
+        for (int word = 0, at = 0; word < Bits.words(to.rows()); word++) {
+          long given = sources.mask()[word];
+          for (long left = targets.mask()[word]; left != 0; left &= left - 1) {
+            taken[at++] = before + Long.bitCount(given & (Long.lowestOneBit(left) << self) - 1);
+          }
+          before += Long.bitCount(given);
+        }
+        return values.take(taken, targets.count(), to);
+      }
+    };
+  }
+
+  /** The same among a tile's rows. */
+  public static Transfer fromNearest(Shape shape, Axis axis, long[] candidates) {
+    return new Transfer(shape.scratch(), shape.scratch()) {
+      @Override
+      public long[] targetsOf(long[] rows) {
+        return shape.seeingUpTo(axis, from.and(rows, candidates), candidates);
+      }
+
+      @Override
+      public long[] sourcesOf(long[] targets) {
+        return from.and(shape.seeingUpTo(axis.inverse(), targets, candidates), candidates);
+      }
+
+      @Override
+      boolean pairsOff(long[] sources, long[] targets) {
+        return to.count(targets) == 1;
+      }
+
+      /** A target's own source is the nearest one at its depth. */
+      @Override
+      Integers rearrange(Integers values, Selection sources, Selection targets) {
+        char[] depths = shape.depths();
+        int[] listed = to.ints();
+        int[] byDepth = to.ints();
+        int[] taken = to.ints();
+        int count = Bits.list(to.or(sources.mask(), targets.mask()), to.rows(), listed);
+        int step = axis == Axis.PRECEDING_SIBLING ? 1 : -1;
+        int source = step > 0 ? 0 : sources.count() - 1;
+        int target = step > 0 ? 0 : targets.count() - 1;
+        for (int at = step > 0 ? 0 : count - 1; at >= 0 && at < count; at += step) {
+          int row = listed[at];
+          if (Bits.get(targets.mask(), row)) {
+            taken[target] = byDepth[depths[row]];
+            target += step;
+          }
+          if (Bits.get(sources.mask(), row)) {
+            byDepth[depths[row]] = source;
+            source += step;
+          }
         }
         return values.take(taken, targets.count(), to);
       }
@@ -171,7 +252,7 @@ public abstract class Transfer {
       }
 
       @Override
-      long[] sourcesOf(long[] targets) {
+      public long[] sourcesOf(long[] targets) {
         long[] found = scratch.emptyMask();
         int[] listed = scratch.ints();
         for (int at = 0, count = Bits.list(targets, scratch.rows(), listed); at < count; at++) {

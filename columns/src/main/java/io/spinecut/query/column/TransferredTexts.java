@@ -91,6 +91,13 @@ final class TransferredTexts extends Texts {
   }
 
   @Override
+  public @Nullable Surrogates surrogates(long[] rows) {
+    return source.surrogates(transfer.sourcesOf(rows)) instanceof Surrogates own
+        ? new Surrogates(own.form(), transfer.of(own.numbers(), rows))
+        : null;
+  }
+
+  @Override
   public void list(long[] rows, StringSink into) {
     long[] sources = transfer.sourcesOf(rows);
     if (transfer.pairsOff(sources, rows)) {

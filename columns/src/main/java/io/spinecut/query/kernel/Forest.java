@@ -153,4 +153,19 @@ public final class Forest {
   private int bottomOpen() {
     return 2 * bottom() - parentCount();
   }
+
+  /** For each row, the row after its last descendant, as a new array. */
+  public int[] ends() {
+    char[] depth = depths();
+    int[] path = scratch.ints();
+    int[] ends = scratch.ints();
+    int open = 0;
+    for (int row = 0; row <= rows; row++) {
+      while (open > depth[row]) {
+        ends[path[--open]] = row;
+      }
+      path[open++] = row;
+    }
+    return ends;
+  }
 }

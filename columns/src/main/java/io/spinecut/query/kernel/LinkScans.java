@@ -46,15 +46,17 @@ final class LinkScans {
     spans = new Spans(parents, brackets, rows, scratch);
   }
 
-  long[] laterSiblingsOf(long[] marks) {
+  /** A stop is an unmarked row that is reached, but passes nothing on. */
+  long[] laterSiblingsOf(long[] marks, long[] stops) {
+    long[] links = scratch.andNot(followed, stops);
     long[] into = scratch.mask();
     long[] inner = scratch.mask();
     for (int word = 0; word < words; word += STEP) {
-      passAlongSpans(spans.forward, word, followed, marks, into, inner);
+      passAlongSpans(spans.forward, word, links, marks, into, inner);
     }
     long[] room = scratch.mask();
-    passAcrossWords(spans.unpaired, followed, inner, marks, into, room, words);
-    scratch.release(inner, room);
+    passAcrossWords(spans.unpaired, followed, links, inner, marks, into, room, words);
+    scratch.release(links, inner, room);
     Bits.trim(into, rows);
     return into;
   }
@@ -83,6 +85,7 @@ final class LinkScans {
   private static void passAcrossWords(
       long[] unpaired,
       long[] followed,
+      long[] links,
       long[] inner,
       long[] marks,
       long[] into,
@@ -93,17 +96,17 @@ final class LinkScans {
     for (int word = 0; word < words; word++) {
       long opens = unpaired[word] & followed[word];
       long closes = unpaired[word] ^ opens;
-      long passing = (followed[word] | inner[word]) ^ opens;
+      long passing = (links[word] | inner[word]) & ~opens;
       long given = marks[word] & passing & ~inner[word] | stack.pop(closes);
       passing |= given;
       long found = passing + given + carry ^ passing ^ given;
       carry = (given | passing & found) >>> 63;
-      stack.push(found | marks[word], opens);
+      stack.push(found & links[word] | marks[word], opens);
       into[word] |= found & ~inner[word];
     }
   }
 
-  long[] earlierSiblingsOf(long[] marks) {
+  long[] earlierSiblingsOf(long[] marks, long[] stops) {
     long[] firsts = firstChildren(parents, parents, scratch);
     long[] preceded = scratch.mask();
     long[] own = scratch.mask();
@@ -115,7 +118,7 @@ final class LinkScans {
       LongVector unpaired = load(spans.unpaired, word);
       mirrored(unpaired.and(load(parents, word))).intoArray(opens, word);
       mirrored(unpaired.and(load(parents, word).not())).intoArray(closes, word);
-      mirrored(load(firsts, word).not()).intoArray(preceded, word);
+      mirrored(load(firsts, word).or(load(stops, word)).not()).intoArray(preceded, word);
       mirrored(load(marks, word)).intoArray(own, word);
       passAlongSpans(spans.backward, word, preceded, own, into, inner);
     }

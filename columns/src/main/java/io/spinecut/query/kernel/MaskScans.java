@@ -41,6 +41,17 @@ final class MaskScans {
     return scratch.isEmpty(marks) ? scratch.none() : known(axis, marks).result;
   }
 
+  /** As {@link Shape#seeingUpTo}. */
+  long[] scanSiblings(Axis axis, long[] marks, long[] stops) {
+    long[] unmarked = scratch.andNot(stops, marks);
+    if (scratch.isEmpty(unmarked) || scratch.isEmpty(marks)) {
+      return scan(axis, marks);
+    }
+    return axis == Axis.PRECEDING_SIBLING
+        ? laterSiblingsOf(marks, unmarked)
+        : earlierSiblingsOf(marks, unmarked);
+  }
+
   /** Some rows' parents and those rows, if they pair off in order. Roots are left out. */
   @Nullable Pairing pairing(long[] children) {
     return scratch.isEmpty(children)
@@ -140,8 +151,8 @@ final class MaskScans {
       case PARENT -> childrenOf(marks);
       case ANCESTOR -> hops().descendantsOf(marks);
       case DESCENDANT -> hops().ancestorsOf(marks);
-      case PRECEDING_SIBLING -> laterSiblingsOf(marks);
-      case FOLLOWING_SIBLING -> earlierSiblingsOf(marks);
+      case PRECEDING_SIBLING -> laterSiblingsOf(marks, scratch.none());
+      case FOLLOWING_SIBLING -> earlierSiblingsOf(marks, scratch.none());
       case BEFORE -> scratch.range(scratch.next(marks, 0) + 1, shape.rows());
       case AFTER -> scratch.range(0, Bits.last(marks, shape.rows()));
     };
@@ -161,16 +172,16 @@ final class MaskScans {
   }
 
   /** Only children and last children, such as all of a chain, need no brackets paired. */
-  private long[] laterSiblingsOf(long[] marks) {
+  private long[] laterSiblingsOf(long[] marks, long[] stops) {
     return scratch.overlap(marks, shape.followed())
-        ? linkScans().laterSiblingsOf(marks)
+        ? linkScans().laterSiblingsOf(marks, stops)
         : scratch.none();
   }
 
-  private long[] earlierSiblingsOf(long[] marks) {
+  private long[] earlierSiblingsOf(long[] marks, long[] stops) {
     return scratch.isWithin(marks, LinkScans.firstChildren(scratch.all(), shape.parents(), scratch))
         ? scratch.none()
-        : linkScans().earlierSiblingsOf(marks);
+        : linkScans().earlierSiblingsOf(marks, stops);
   }
 
   /** The opens and closes of some rows. */

@@ -55,6 +55,25 @@ public final class Runs {
     return items.andNot(itemsOf(parentsOf(marks)), items.or(last, later(last)));
   }
 
+  /** The same, with none of the stops between the item and the mark. */
+  public long[] seeingUpTo(Axis axis, long[] marks, long[] stops) {
+    int rows = items.rows();
+    if (axis == Axis.PRECEDING_SIBLING) {
+      long[] reached = Ripples.forward(marks, items.or(firsts, stops), items.mask(), rows);
+      return Bits.andNot(reached, firsts, reached, rows);
+    }
+    // A stretch runs up to the next mark, stop or run, and all its items see that one.
+    long[] starts = items.or(firsts, items.or(marks, stops));
+    long[] lastsBeforeMarks = lasts(items.andNot(marks, firsts), rows);
+    Bits.clear(lastsBeforeMarks, rows - 1);
+    long[] byStretch = items.mask();
+    long[] seeing = items.mask();
+    Bits.extract(lastsBeforeMarks, lasts(starts, rows), rows, byStretch);
+    Bits.deposit(byStretch, starts, rows, seeing);
+    long[] reached = Ripples.forward(seeing, starts, items.mask(), rows);
+    return Bits.or(seeing, Bits.andNot(reached, starts, reached, rows), seeing, rows);
+  }
+
   /** The first marked item of each run. */
   public long[] firstOf(long[] marks) {
     return items.andNot(marks, later(marks));

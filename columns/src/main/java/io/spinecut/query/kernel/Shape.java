@@ -112,6 +112,11 @@ public final class Shape {
     return scans.scan(axis, marks);
   }
 
+  /** The same on an axis of siblings, with none of the stops between the row and the mark. */
+  public long[] seeingUpTo(Axis axis, long[] marks, long[] stops) {
+    return scans.scanSiblings(axis, marks, stops);
+  }
+
   /** Whether the n-th of some rows, less the roots, is the child of the n-th of their parents. */
   public boolean pairsOff(long[] children) {
     return scans.pairing(children) != null;
@@ -234,16 +239,7 @@ public final class Shape {
   /** For each row, the row after its last descendant. */
   public int[] ends() {
     if (ends == null) {
-      char[] depth = depths();
-      int[] path = scratch.ints();
-      ends = scratch.ints();
-      int open = 0;
-      for (int row = 0; row <= rows; row++) {
-        while (open > depth[row]) {
-          ends[path[--open]] = row;
-        }
-        path[open++] = row;
-      }
+      ends = whole().ends();
     }
     return ends;
   }

@@ -80,9 +80,7 @@ public final class Strings {
         relation.name(),
         left,
         right,
-        relation == Relation.EQUAL || relation == Relation.NOT_EQUAL
-            ? (a, b) -> Utf8.areEqual(a, b) == (relation == Relation.EQUAL)
-            : (a, b) -> relation.holds(Utf8.compare(a, b)),
+        TextPairs.test(relation),
         bound -> TextFilters.range(relation, bound),
         /* opposite= */ relation == Relation.NOT_EQUAL);
   }

@@ -1,5 +1,8 @@
 package io.spinecut.query.operator.scalar;
 
+import java.util.stream.Collectors;
+import java.util.Arrays;
+import java.util.Map;
 import io.spinecut.query.column.Coded;
 import io.spinecut.query.column.CopiedTexts;
 import io.spinecut.query.column.Texts;
@@ -24,6 +27,9 @@ import java.util.function.Predicate;
 /** Filters on strings, which hand a column each test in a form that it can read. */
 public final class TextFilters {
   static final String CONTAINS = "contains";
+
+  private static final Map<String, Relation> RELATIONS =
+      Arrays.stream(Relation.values()).collect(Collectors.toMap(Relation::name, it -> it));
 
   private TextFilters() {}
 
@@ -99,78 +105,15 @@ public final class TextFilters {
                 retain(frame, first, against.apply(b), opposite, rows);
               } else if (name.equals(CONTAINS)) {
                 long[] found = SharedSearches.takeFrom(rows, frame.scratch(), first, second);
-                retainEach(name, frame.scratch(), first, second, test, rows);
+                TextPairs.retain(frame.scratch(), first, second, test, rows);
                 Bits.or(rows, found, rows, frame.scratch().rows());
+              } else if (RELATIONS.get(name) instanceof Relation relation) {
+                TextPairs.retain(frame.scratch(), first, relation, second, rows);
               } else {
-                retainEach(name, frame.scratch(), first, second, test, rows);
+                TextPairs.retain(frame.scratch(), first, second, test, rows);
               }
             })
         .costly();
-  }
-
-  private static void retainEach(
-      String name,
-      Scratch scratch,
-      Texts first,
-      Texts second,
-      BiPredicate<Slice, Slice> test,
-      long[] rows) {
-    if (scratch.isEmpty(rows)) {
-      return;
-    }
-    Coded ofFirst = first.coded(rows);
-    Coded ofSecond = second.coded(rows);
-    boolean wantsEqual = name.equals(Relation.EQUAL.name());
-    if ((wantsEqual || name.equals(Relation.NOT_EQUAL.name()))
-        && ofFirst != null
-        && ofSecond != null
-        && ofFirst.sharesDictionaryWith(ofSecond)) {
-      retainByCodes(scratch, ofFirst.codes(), ofSecond.codes(), wantsEqual, rows);
-      return;
-    }
-    if (CopiedTexts.of(first, rows, ofFirst) instanceof CopiedTexts lefts
-        && CopiedTexts.of(second, rows, ofSecond) instanceof CopiedTexts rights) {
-      retainPairs(scratch, lefts, rights, test, rows);
-      return;
-    }
-    Slice a = new Slice();
-    Slice b = new Slice();
-    scratch.retain(
-        rows,
-        row -> {
-          first.read(row, a);
-          second.read(row, b);
-          Cancellation.pollIfLong(Math.max(a.length(), b.length()));
-          return test.test(a, b);
-        });
-  }
-
-  private static void retainByCodes(
-      Scratch scratch, int[] lefts, int[] rights, boolean wantsEqual, long[] rows) {
-    Selection asked = scratch.exactly(rows);
-    Integers left = Integers.of(scratch, lefts, asked.count());
-    Integers right = Integers.of(scratch, rights, asked.count());
-    long[] equal = asked.unpack(left.plus(-1, right, Integer.MAX_VALUE).between(0, 0));
-    var _ =
-        wantsEqual
-            ? Bits.and(rows, equal, rows, scratch.rows())
-            : Bits.andNot(rows, equal, rows, scratch.rows());
-  }
-
-  private static void retainPairs(
-      Scratch scratch,
-      CopiedTexts lefts,
-      CopiedTexts rights,
-      BiPredicate<Slice, Slice> test,
-      long[] rows) {
-    Slice left = new Slice();
-    Slice right = new Slice();
-    long[] passed = scratch.emptyMask();
-    for (int at = 0; at < lefts.count(); at++) {
-      passed[at >>> 6] |= (test.test(lefts.read(at, left), rights.read(at, right)) ? 1L : 0) << at;
-      Cancellation.pollIfLong(Math.max(left.length(), right.length()));
-    }
-    Bits.deposit(passed, scratch.copy(rows), scratch.rows(), rows);
   }
 
   private static Predicate<Frame> ruledOut(Operator<Texts> text, Constant<Predicate<Slice>> test) {

@@ -227,7 +227,8 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
 
   @Override
   public Cells<V> toItems(Runs runs, Cells<V> column) {
-    return transferred(Transfer.down(runs), column);
+    Transfer down = Transfer.down(runs);
+    return transferred(down, column).with(new Members.Shared(down, column));
   }
 
   private V totalOfRun(Runs runs, Cells<V> cells, int first) {

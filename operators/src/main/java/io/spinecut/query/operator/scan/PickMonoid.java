@@ -153,6 +153,10 @@ enum PickMonoid implements Monoid.Joining<Picks, Optional<Picked>> {
       return picks.through(Transfer.down(shape));
     }
     long[] seeing = shape.seeing(axis, valid);
+    if (axis.isOfSiblings() && (picks.isInOrder() || picks.isBelow())) {
+      long[] candidates = wantsNearest(axis) ? valid : scratch.andNot(valid, seeing);
+      return picks.through(Transfer.fromNearest(shape, axis, candidates));
+    }
     if (axis == Axis.CHILD) {
       int parents = scratch.count(seeing);
       if (parents == scratch.count(valid)
@@ -167,11 +171,30 @@ enum PickMonoid implements Monoid.Joining<Picks, Optional<Picked>> {
     }
     boolean goesByRows =
         picks.isInOrder()
-            || (picks.isBelow() && axis.isOfSiblings())
             || ((picks.isBelow() || axis == Axis.ANCESTOR) && !nest(shape, valid));
     return goesByRows
         ? picks.through(Transfer.byRow(scratch, valid, seeing, () -> bestRows(shape, axis, valid)))
         : picks.at(scratch, seeing, () -> best(shape, axis, picks.positionsOn(scratch, valid)));
+  }
+
+  /** Otherwise it wants the farthest sibling, which is the only one that sees no other. */
+  private boolean wantsNearest(Axis siblings) {
+    return (siblings == Axis.PRECEDING_SIBLING) == (this == LAST);
+  }
+
+  @Override
+  public boolean scansRuns(Operator<Picks> input) {
+    return Picking.areBelow(input);
+  }
+
+  @Override
+  public Picks alongRuns(Runs runs, Axis axis, Picks column) {
+    long[] valid = column.valid();
+    long[] candidates =
+        wantsNearest(axis) ? valid : runs.items.andNot(valid, runs.seeing(axis, valid));
+    return column
+        .through(Transfer.fromNearest(runs, axis, candidates))
+        .ordered(/* inOrder= */ true, /* below= */ false);
   }
 
   private int[] bestRows(Shape shape, Axis axis, long[] valid) {

@@ -20,7 +20,20 @@ import java.util.List;
  * with {@link Scans#first} and {@link Scans#last} or {@link Totals}, and read them off at the end.
  */
 public final class Picking {
+  private static final String CANDIDATES = "candidates";
+  private static final String WHERE = "picks where";
+
   private Picking() {}
+
+  /** Whether each row is known to pick itself or a node below it. */
+  static boolean areBelow(Operator<?> picks) {
+    Operator<?> source = picks;
+    while (source.name().equals(WHERE)
+        || (source instanceof AxisScan<?, ?> scan && !scan.axis.looksOutside())) {
+      source = source.inputs().getLast();
+    }
+    return source.name().equals(CANDIDATES);
+  }
 
   /**
    * Each row of the mask, carrying its own values. Pass {@link Strings#EMPTY} or {@link
@@ -29,7 +42,7 @@ public final class Picking {
   public static Operator<Picks> candidates(
       Operator<long[]> mask, Operator<Texts> text, Operator<Numbers> number) {
     return Operator.local(
-        "candidates",
+        CANDIDATES,
         List.of(),
         List.of(mask, text, number, Nodes.POSITION),
         Support.within(0),
@@ -61,7 +74,7 @@ public final class Picking {
       return input;
     }
     return Operator.local(
-        "picks where",
+        WHERE,
         List.of(),
         List.of(mask, input),
         Support.within(0, 1),

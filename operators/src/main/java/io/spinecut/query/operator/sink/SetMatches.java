@@ -1,5 +1,12 @@
 package io.spinecut.query.operator.sink;
 
+import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.physical.Filter;
+import java.util.Arrays;
+import io.spinecut.query.column.Transfer;
+import io.spinecut.query.column.Members;
+import io.spinecut.query.kernel.Selection;
+import io.spinecut.query.kernel.Forest;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Axis;
@@ -23,26 +30,55 @@ import org.jspecify.annotations.Nullable;
  * caller must ask the others' sets. It settles none whose sets may be past their limits.
  */
 public final class SetMatches {
+  /** What is known of the rows that have been asked about. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Verdicts(long[] settled, long[] meeting) {}
+  private record Verdicts(long[] judged, long[] settled, long[] meeting) {
+    void settle(Scratch scratch, long[] rows, long[] met) {
+      Bits.or(rows, settled, scratch.rows());
+      Bits.or(met, meeting, scratch.rows());
+    }
+  }
 
+  /**
+   * Some rows, and by row the <i>holder</i> whose set it has. That is the row itself or one above
+   * it, whose members are all in the tile.
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Holdings(long[] rows, int[] holderOf, Scratch ofHolders, OwnedRows holders) {
+    static Holdings of(Scratch scratch, Cells<?> sets, long[] rows) {
+      if (!(sets.members() instanceof Members.Shared(Transfer down, Scratch above, Cells<?> given))) {
+        OwnedRows own = OwnedRows.of(scratch, sets.on(rows));
+        return new Holdings(own.owners(), scratch.counting(scratch.rows()), scratch, own);
+      }
+      Holdings higher = of(above, given, above.and(down.sourcesOf(rows), given.valid()));
+      long[] served = scratch.and(rows, down.targetsOf(higher.rows));
+      return new Holdings(
+          served, down.of(higher.holderOf, served), higher.ofHolders, higher.holders);
+    }
+  }
+
+  private final Operator<Cells<ValueSet>> seenSets;
+  private final Operator<Cells<ValueSet>> ownSets;
   private final Operator<Verdicts> verdicts;
 
   public SetMatches(Operator<Cells<ValueSet>> seen, Operator<Cells<ValueSet>> own) {
+    seenSets = seen;
+    ownSets = own;
     verdicts =
         Operator.local(
             "meet within the tile",
             List.of(),
             List.of(seen, own),
             Support.within(0, 1),
-            frame ->
-                judge(frame, seen, own) instanceof Verdicts known
-                    ? known
-                    : new Verdicts(frame.scratch().none(), frame.scratch().none()));
+            frame -> {
+              Scratch scratch = frame.scratch();
+              return new Verdicts(scratch.emptyMask(), scratch.emptyMask(), scratch.emptyMask());
+            });
   }
 
-  public Operator<long[]> settled() {
-    return rows("settled", Verdicts::settled);
+  /** The rows of a mask that aren't settled. It is asked about no others. */
+  public Operator<long[]> unlessSettled(Operator<long[]> mask) {
+    return Logic.and(Logic.not(rows("settled", Verdicts::settled)), mask);
   }
 
   public Operator<long[]> meeting() {
@@ -50,55 +86,78 @@ public final class SetMatches {
   }
 
   private Operator<long[]> rows(String name, Function<Verdicts, long[]> part) {
-    return Operator.local(
-        name,
-        List.of("sets"),
-        List.of(verdicts),
-        Support.within(0),
-        frame -> part.apply(frame.get(verdicts)));
+    return Filter.of(
+            name,
+            List.of("sets"),
+            List.of(verdicts),
+            Support.within(0),
+            _ -> false,
+            (frame, rows) -> {
+              Verdicts known = frame.get(verdicts);
+              judge(frame, frame.scratch().andNot(rows, known.judged), known);
+              Bits.and(part.apply(known), rows, frame.scratch().rows());
+            })
+        .costly();
   }
 
-  private static @Nullable Verdicts judge(
-      Frame frame, Operator<Cells<ValueSet>> seenSets, Operator<Cells<ValueSet>> ownSets) {
+  private void judge(Frame frame, long[] asked, Verdicts into) {
     Scratch scratch = frame.scratch();
+    Bits.or(asked, into.judged, scratch.rows());
     Cells<ValueSet> own = frame.get(ownSets);
-    if (scratch.isEmpty(own.valid())) {
-      return null;
+    long[] having = scratch.and(scratch.and(asked, frame.real()), own.valid());
+    if (scratch.isEmpty(having)) {
+      return;
     }
     Cells<ValueSet> seen = frame.get(seenSets);
-    long[] rows = scratch.and(scratch.and(own.valid(), seen.valid()), frame.real());
-    OwnedRows askers = OwnedRows.of(scratch, own.on(rows));
-    if (scratch.isEmpty(rows) || !scratch.isWithin(rows, askers.owners())) {
-      return null;
+    long[] rows = scratch.and(having, seen.valid());
+    if (scratch.isEmpty(rows)) {
+      return;
     }
-    OwnedRows others = OwnedRows.of(scratch, seen.on(rows));
-    if (scratch.isWithin(rows, others.owners())) {
-      Sweep sweep = new Sweep(scratch, askers, others);
-      sweep.rowByRow();
-      return sweep.fits(ItemSet.MAX_ITEMS, ItemSet.MAX_CHARACTERS)
-          ? new Verdicts(rows, sweep.met)
-          : null;
+    if (own.members() instanceof Members.Shared) {
+      judge(scratch, own, seen.on(rows), into);
+    } else {
+      judge(scratch, seen, own.on(rows), into);
     }
-    return seen.values() instanceof ScannedCells<ValueSet> scan
-            && scan.shape().scratch().equals(scratch)
-        ? onAxis(scan, own.on(rows), askers)
-        : null;
   }
 
-  private static @Nullable Verdicts onAxis(
+  private static void judge(
+      Scratch scratch, Cells<ValueSet> seen, Cells<ValueSet> own, Verdicts into) {
+    OwnedRows askers = OwnedRows.of(scratch, own);
+    if (scratch.isEmpty(askers.owners())) {
+      return;
+    }
+    Holdings holdings = Holdings.of(scratch, seen, askers.owners());
+    if (!scratch.isEmpty(holdings.rows)) {
+      Sweep sweep = new Sweep(scratch, askers, holdings.ofHolders, holdings.holders);
+      sweep.holderByHolder(holdings);
+      if (sweep.fits(ItemSet.MAX_ITEMS, ItemSet.MAX_CHARACTERS)) {
+        into.settle(scratch, holdings.rows, sweep.met);
+      }
+    } else if (seen.values() instanceof ScannedCells<ValueSet> scan
+        && scan.shape().scratch().equals(scratch)
+        && onAxis(scan, own, askers) instanceof long[] met) {
+      into.settle(scratch, askers.owners(), met);
+    }
+  }
+
+  /** The askers that meet what they see, or null if that can't be told. */
+  private static long @Nullable [] onAxis(
       ScannedCells<ValueSet> scan, Cells<ValueSet> own, OwnedRows askers) {
-    Scratch scratch = scan.shape().scratch();
-    long[] rows = own.valid();
+    Shape shape = scan.shape();
+    Scratch scratch = shape.scratch();
+    long[] rows = askers.owners();
     int items = ItemSet.MAX_ITEMS - size(scan.outside()) - size(scan.inside());
-    if (items <= 0 || List.of(Axis.CHILD, Axis.BEFORE, Axis.AFTER).contains(scan.axis())) {
+    if (items <= 0
+        || List.of(Axis.PARENT, Axis.CHILD, Axis.BEFORE, Axis.AFTER).contains(scan.axis())) {
       return null;
     }
-    OwnedRows holders = OwnedRows.of(scratch, scan.given());
-    if (!scratch.isWithin(scan.given().valid(), holders.owners())) {
+    long[] given = scratch.and(scan.given().valid(), shape.seeing(scan.axis().inverse(), rows));
+    OwnedRows holders = OwnedRows.of(scratch, scan.given().on(given));
+    if (!scratch.isWithin(given, holders.owners())) {
       return null;
     }
-    Sweep sweep = new Sweep(scratch, askers, holders);
-    sweep.along(scan.shape(), scan.axis());
+    Sweep sweep = new Sweep(scratch, askers, scratch, holders);
+    sweep.along(shape, scan.axis(), rows, given);
     if (!sweep.fits(
         items, ItemSet.MAX_CHARACTERS - characters(scan.outside()) - characters(scan.inside()))) {
       return null;
@@ -106,12 +165,12 @@ public final class SetMatches {
     for (boolean outside : List.of(true, false)) {
       if ((outside ? scan.outside() : scan.inside()) instanceof ValueSet beyond) {
         long[] open = scratch.andNot(rows, sweep.met);
-        Bits.and(scan.shape().seeingBeyond(scan.axis(), outside, !outside), open, scratch.rows());
+        Bits.and(shape.seeingBeyond(scan.axis(), outside, !outside), open, scratch.rows());
         scratch.retain(open, row -> own.values().apply(row).meets(beyond));
         Bits.or(open, sweep.met, scratch.rows());
       }
     }
-    return new Verdicts(rows, sweep.met);
+    return sweep.met;
   }
 
   private static int size(@Nullable ValueSet set) {
@@ -133,10 +192,10 @@ public final class SetMatches {
     /** No row that seeks has or sees more members. */
     private int most;
 
-    Sweep(Scratch scratch, OwnedRows askers, OwnedRows holders) {
+    Sweep(Scratch scratch, OwnedRows askers, Scratch ofHolders, OwnedRows holders) {
       this.scratch = scratch;
       GroupTable table = new GroupTable(1, new int[0]);
-      held = new NumberedMembers(scratch, holders.found(), table);
+      held = new NumberedMembers(ofHolders, holders.found(), table);
       sought = new NumberedMembers(scratch, askers.found(), table);
       marks = new int[table.size()];
       met = scratch.emptyMask();
@@ -151,59 +210,83 @@ public final class SetMatches {
           && sought.areShort(characters / size);
     }
 
-    /** A mark is one more than the last row that has the value. */
-    void rowByRow() {
-      for (int row = 0; row < scratch.rows(); row++) {
-        ask(row, row + 1, give(row, row + 1));
+    /** A mark is one more than the last holder that has the value. */
+    void holderByHolder(Holdings holdings) {
+      Scratch above = holdings.ofHolders;
+      int[] lastAsker = above.ints();
+      Arrays.fill(lastAsker, 0, above.rows(), -1);
+      int[] askers = scratch.ints();
+      int[] earlier = scratch.ints();
+      for (int at = 0, count = Bits.list(holdings.rows, scratch.rows(), askers); at < count; at++) {
+        int holder = holdings.holderOf[askers[at]];
+        earlier[at] = lastAsker[holder];
+        lastAsker[holder] = at;
+      }
+      int[] holders = above.ints();
+      int count = Bits.list(holdings.holders.owners(), above.rows(), holders);
+      for (int next = 0; next < count; next++) {
+        int holder = holders[next];
+        int seen = give(holder, holder + 1);
+        for (int at = lastAsker[holder]; at >= 0; at = earlier[at]) {
+          ask(askers[at], holder + 1, seen);
+        }
       }
     }
 
-    void along(Shape shape, Axis axis) {
+    /** It visits the forest of the rows that matter. Marks are places in that. */
+    void along(Shape shape, Axis axis, long[] askers, long[] holders) {
+      Selection needed = scratch.exactly(shape.needed(axis, scratch.or(askers, holders)));
+      Forest forest = shape.forest(needed);
+      int[] rows = scratch.ints();
+      var _ = Bits.list(needed.mask(), scratch.rows(), rows);
       switch (axis) {
-        case ANCESTOR -> downward(shape.ends(), shape.depths());
-        case DESCENDANT -> upward(shape.ends());
-        default -> byFamilies(shape.ends(), shape.depths(), axis);
+        case ANCESTOR -> downward(forest, rows);
+        case DESCENDANT -> upward(forest, rows);
+        default -> byFamilies(forest, rows, axis);
       }
     }
 
     /** A mark is where the last subtree ends whose root has the value. */
-    private void downward(int[] ends, char[] depths) {
+    private void downward(Forest forest, int[] rows) {
+      int[] ends = forest.ends();
+      char[] depths = forest.depths();
       int[] above = scratch.ints();
       above[0] = 0;
-      for (int row = 0; row < scratch.rows(); row++) {
-        ask(row, row + 1, above[depths[row]]);
-        above[depths[row] + 1] = above[depths[row]] + give(row, ends[row]);
+      for (int at = 0; at < forest.rows(); at++) {
+        ask(rows[at], at + 1, above[depths[at]]);
+        above[depths[at] + 1] = above[depths[at]] + give(rows[at], ends[at]);
       }
     }
 
-    /** A mark is how far from the tile's end the next row is that has the value. */
-    private void upward(int[] ends) {
-      int rows = scratch.rows();
+    /** A mark is how far from the end the next row is that has the value. */
+    private void upward(Forest forest, int[] rows) {
+      int[] ends = forest.ends();
+      int count = forest.rows();
       int[] later = scratch.ints();
-      later[rows] = 0;
-      for (int row = rows - 1; row >= 0; row--) {
-        ask(row, rows - ends[row] + 1, later[row + 1] - later[ends[row]]);
-        later[row] = later[row + 1] + give(row, rows - row);
+      later[count] = 0;
+      for (int at = count - 1; at >= 0; at--) {
+        ask(rows[at], count - ends[at] + 1, later[at + 1] - later[ends[at]]);
+        later[at] = later[at + 1] + give(rows[at], count - at);
       }
     }
 
     /** A mark is one more than the first of the latest siblings that see the value. */
-    private void byFamilies(int[] ends, char[] depths, Axis axis) {
-      int rows = scratch.rows();
+    private void byFamilies(Forest forest, int[] rows, Axis axis) {
+      int[] ends = forest.ends();
+      char[] depths = forest.depths();
       int[] siblings = scratch.ints();
-      for (int first = 0; first < rows; first++) {
+      for (int first = 0; first < forest.rows(); first++) {
         if (first > 0 && depths[first] <= depths[first - 1]) {
           continue;
         }
         int count = 0;
-        for (int row = first; row < rows && depths[row] == depths[first]; row = ends[row]) {
-          siblings[count++] = row;
+        for (int at = first; at < forest.rows() && depths[at] == depths[first]; at = ends[at]) {
+          siblings[count++] = rows[at];
         }
-        int seen = axis == Axis.PARENT && first > 0 ? give(first - 1, first + 1) : 0;
-        for (int at = 0; at < count; at++) {
+        for (int at = 0, seen = 0; at < count; at++) {
           int row = siblings[axis == Axis.FOLLOWING_SIBLING ? count - 1 - at : at];
           ask(row, first + 1, seen);
-          seen += axis == Axis.PARENT ? 0 : give(row, first + 1);
+          seen += give(row, first + 1);
         }
       }
     }

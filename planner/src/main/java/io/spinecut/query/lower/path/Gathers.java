@@ -81,6 +81,11 @@ public final class Gathers {
             ? above
             : kept.and(values).or(kept.not().and(above));
       }
+      if (among.moves().size() == 1
+          && among.links().getFirst().is(Reach.PRECEDING_SIBLING, Reach.FOLLOWING_SIBLING)) {
+        // Rows tell the order of siblings, so this needs no positions.
+        return Nearest.number(pick, values.indicator()).valid();
+      }
       return rankOf(pick, values).equalTo(rankOf(pick, Mask.ALL));
     }
 

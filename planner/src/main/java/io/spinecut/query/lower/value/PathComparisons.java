@@ -1,5 +1,9 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.physical.Operator;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Mask;
@@ -173,18 +177,26 @@ final class PathComparisons {
     ValueSets first = sets(left);
     ValueSets second = sets(right);
     if (!context.isInDocument()) {
-      return meet(first, second);
+      return meet(first, second, mask -> mask);
     }
     SetMatches near = new SetMatches(first.cells(), second.cells());
-    Mask others = Mask.of(near.settled()).not();
-    return Mask.of(near.meeting()).or(meet(first.where(others), second.where(others)));
+    return Mask.of(near.meeting()).or(meet(first, second, near::unlessSettled));
   }
 
-  private Mask meet(ValueSets first, ValueSets second) {
+  /** The function keeps a test of the sets to the rows that need them made. */
+  private Mask meet(ValueSets first, ValueSets second, UnaryOperator<Operator<long[]>> ifNeeded) {
     String advice = "compare with one node, as in ancestor::a[1]/@id, or use 'group by'";
-    first.checked(context.where(second.present()), "'=' with a path", advice);
-    second.checked(context.where(first.present()), "'=' with a path", advice);
-    return first.meets(second);
+    BiConsumer<ValueSets, ValueSets> check =
+        (sets, others) ->
+            ItemSets.refuse(
+                context.where(others.present()),
+                ifNeeded.apply(sets.tooLarge().operator()),
+                ItemSet.MAX_ITEMS,
+                "'=' with a path",
+                advice);
+    check.accept(first, second);
+    check.accept(second, first);
+    return Mask.of(ifNeeded.apply(first.meets(second).operator()));
   }
 
   private ValueSets sets(Value atoms) {

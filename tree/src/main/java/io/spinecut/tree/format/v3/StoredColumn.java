@@ -1,5 +1,6 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.text.StringList;
 import io.spinecut.tree.Limb;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
@@ -184,6 +185,13 @@ final class StoredColumn implements ValueColumn {
   }
 
   @Override
+  public boolean hasStoredLengths() {
+    return header.texts() > 0
+        && strings().isPlain()
+        && TextHeader.read(sections.header()).form() != StringList.Form.GRID;
+  }
+
+  @Override
   public boolean mayBeLongerThan(int bytes) {
     return bytes < Numeral.MAX_BYTES
         || (header.texts() > 0 && !header.dictionary() && strings().longest() > bytes);
@@ -244,8 +252,8 @@ final class StoredColumn implements ValueColumn {
     }
   }
 
-  /** Whether every value is an integer as it prints, and fits in a long. */
-  private boolean areAllLongs() {
+  @Override
+  public boolean areAllLongs() {
     int spelling = (int) header.spelling();
     return header.texts() == 0
         && !header.clock()
