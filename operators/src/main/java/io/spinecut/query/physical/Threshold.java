@@ -34,6 +34,9 @@ public enum Threshold {
   KEPT_GROUPS(40_000_000),
   /** With so many pieces, writing the tasks' inputs takes long enough to share among threads. */
   PARALLEL_PIECES(20_000),
+  /** With so many tasks for each worker, a top ten gains more from a cutoff than its round costs. */
+  TASKS_FOR_A_CUTOFF(40),
+
   /** Each of a row's keys carries all of them along, if it has no more than this. */
   CARRIED_KEYS(32),
   /**

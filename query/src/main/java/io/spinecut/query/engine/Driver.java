@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.model.Answer;
@@ -170,7 +171,13 @@ public final class Driver implements AutoCloseable {
     Claims claims = settling == null ? null : settling.newClaims(graph);
     solving.stage = sent.hasReceipts() ? sent : null;
     solving.claims = claims;
-    sent.send(executor, solving.mergeable, solving);
+    if (groups == null
+        && !sent.hasReceipts()
+        && Cutoffs.pay(plan, solving.pass, tasks.size(), executor)) {
+      sendInWaves(sent, tasks.size(), solving);
+    } else {
+      sent.send(executor, solving.mergeable, solving);
+    }
     solving.finish();
     SettledGroups.Repeat repeat =
         (again, chunks, into) -> {
@@ -181,6 +188,20 @@ public final class Driver implements AutoCloseable {
         };
     if (groups != null && groups.accept(requireNonNull(claims), repeat)) {
       results.add(groups);
+    }
+  }
+
+  private void sendInWaves(SentPass sent, int tasks, Solving solving) {
+    for (boolean isFirst : new boolean[] {true, false}) {
+      int[] wave =
+          IntStream.range(0, tasks)
+              .filter(task -> Cutoffs.isInFirstWave(task, tasks) == isFirst)
+              .toArray();
+      if (trace != null) {
+        trace.expectWave(wave.length, isFirst);
+      }
+      Cutoffs best = isFirst ? Cutoffs.NONE : solving.cutoffs();
+      sent.sendWave(wave, best, executor, solving.mergeable, solving);
     }
   }
 
@@ -321,7 +342,7 @@ public final class Driver implements AutoCloseable {
     private final boolean mergeable;
     private final BitSet received = new BitSet();
     private final BitSet reused = new BitSet();
-    private final SmallOutputs small;
+    private SmallOutputs small;
     private final Object[][] summaries;
     private final Object[][][] outcomes;
 
@@ -406,6 +427,13 @@ public final class Driver implements AutoCloseable {
           && exchange.hasManyGroups(graph.id(late.groups()), (long) FEW_SHOWN * late.keep())) {
         throw new FewShown();
       }
+    }
+
+    /** From all outputs so far. */
+    Cutoffs cutoffs() {
+      small.forEach(this::readOutput);
+      small = new SmallOutputs(chunks.length);
+      return Cutoffs.of(plan, pass, id -> partials[Arrays.binarySearch(pass.collected(), id)]);
     }
 
     void finish() {

@@ -15,7 +15,7 @@ import java.io.IOException;
  *
  * <ul>
  *   <li>Shared by a superstep: the recipe of the plan, the pass, its ticket for the exchange, its
- *       {@link Settling}, and the results that it needs.
+ *       {@link Settling} and {@link Cutoffs}, and the results that it needs.
  *   <li>A task's input: the number of pieces, then each one's slot, lineage, origin and known
  *       boundaries.
  *   <li>Its output: each piece's summaries and outcomes, then the chunk's partial results, any

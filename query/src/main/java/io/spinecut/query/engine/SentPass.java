@@ -27,6 +27,7 @@ final class SentPass implements Lots.Stage {
   private final Questioning questioning;
   private final @Nullable Settling settling;
   private int number;
+  private Cutoffs cutoffs = Cutoffs.NONE;
 
   SentPass(
       Plan plan,
@@ -61,6 +62,17 @@ final class SentPass implements Lots.Stage {
     } else {
       ask(IntStream.range(0, tasks.size()).boxed().toList(), false, receiver);
     }
+  }
+
+  /** The same for only some tasks, by their numbers, of a pass that has no receipts. */
+  void sendWave(
+      int[] wave, Cutoffs best, SuperstepExecutor executor, boolean mergeable, Receiver receiver) {
+    cutoffs = best;
+    byte[] shared = shared(false);
+    List<Superstep.Task> some = IntStream.of(wave).mapToObj(tasks::get).toList();
+    executor.stream(
+        new Superstep(nextSuperstep(), shared, some, mergeable),
+        (task, output) -> receiver.accept(wave[task], output));
   }
 
   @Override
@@ -114,6 +126,7 @@ final class SentPass implements Lots.Stage {
       out.writeBoolean(hasSameErrands);
       Ticket.write(hasReceipts() ? exchange.ticket(again) : null, out);
       Settling.write(settling, graph, out);
+      cutoffs.write(graph, out);
       results.write(IntStream.of(pass.results()).boxed().toList(), questioning, out);
     });
   }

@@ -68,6 +68,7 @@ public final class Sweep {
   private final byte @Nullable [] sameErrands;
 
   private final @Nullable Settling settling;
+  private final Cutoffs cutoffs;
 
   /** Null unless some of the results stay on other workers. */
   private final @Nullable Asking asking;
@@ -82,6 +83,7 @@ public final class Sweep {
     Ticket ticket = Ticket.read(shared);
     this.outboxes = new Outboxes(ticket, site);
     this.settling = Settling.read(graph, shared);
+    this.cutoffs = Cutoffs.read(graph, shared);
     this.results = new Object[graph.size()];
     this.never = new byte[graph.size()];
     this.asking =
@@ -145,7 +147,7 @@ public final class Sweep {
   private void run(
       int number, Chunk chunk, TileSummaries kept, TileFrame frame, DataInput in, DataOutput out)
       throws IOException {
-    Object[] partials = startPartials();
+    Object[] partials = startPartials(cutoffs);
     Outboxes.Outbox outbox = outboxes.open(number);
     Arrays.setAll(partials, at -> outbox.start(graph.sink(pass.collected()[at]), partials[at]));
     DataOutput counted = outboxes.isAgain() ? nowhere() : out;
@@ -182,6 +184,7 @@ public final class Sweep {
     }
     for (int at = 0; at < partials.length; at++) {
       int id = pass.collected()[at];
+      cutoffs.finish(id, partials[at]);
       partials[at] = outbox.finishAndSpare(id, graph.sink(id), partials[at]);
     }
     if (DiskUse.ifCold() instanceof DiskUse disk) {
@@ -258,7 +261,7 @@ public final class Sweep {
    * Writes one output that stands for all these, of a {@linkplain Pass#isMergeable mergeable} pass.
    */
   public void merge(List<byte[]> outputs, DataOutput out) throws IOException {
-    Object[] partials = startPartials();
+    Object[] partials = startPartials(Cutoffs.NONE);
     Messages.Readings readings = new Messages.Readings();
     List<Receipt> receipts = new ArrayList<>();
     Claims claims = newClaims();
@@ -281,10 +284,10 @@ public final class Sweep {
     }
   }
 
-  private Object[] startPartials() {
+  private Object[] startPartials(Cutoffs from) {
     Object[] partials = new Object[pass.collected().length];
     for (int at = 0; at < partials.length; at++) {
-      partials[at] = graph.sink(pass.collected()[at]).start();
+      partials[at] = from.start(graph, pass.collected()[at]);
     }
     return partials;
   }

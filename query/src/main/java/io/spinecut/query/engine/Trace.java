@@ -105,6 +105,7 @@ public final class Trace {
     private int lastPass = -1;
     private int chunks;
     private boolean isPruned;
+    private @Nullable String wave;
 
     private Run(Driver driver, Attribution attribution, Layout layout) {
       this.driver = driver;
@@ -121,6 +122,14 @@ public final class Trace {
       }
     }
 
+    /** Its next superstep goes to only so many of them, for the sake of {@link Cutoffs}. */
+    void expectWave(int tasks, boolean isFirst) {
+      wave =
+          isFirst
+              ? "first only %d chunks, whose best rows are a cutoff for the rest".formatted(tasks)
+              : "the other %d chunks".formatted(tasks);
+    }
+
     void begin(int number, Purpose next) {
       end();
       superstep = number;
@@ -129,8 +138,13 @@ public final class Trace {
       if (next.pass() >= 0) {
         boolean isRepeat = next.pass() == lastPass;
         work = "pass " + (next.pass() + 1) + (isRepeat ? " again" : " over the document");
-        notes.add(
-            isRepeat ? "with keys that were looked up, or for groups that span tasks" : indexUse());
+        if (!isRepeat || wave == null) {
+          notes.add(isRepeat ? "with keys that were looked up, or for groups that span tasks" : indexUse());
+        }
+        if (wave != null) {
+          notes.add(wave);
+          wave = null;
+        }
         lastPass = next.pass();
       }
     }

@@ -83,6 +83,17 @@ public final class Shortlist {
     return characters > maxCharacters;
   }
 
+  public long characters() {
+    return characters;
+  }
+
+  /** Takes out the entries that another list has too. */
+  public void removeAll(Shortlist others) {
+    for (Entry entry : others.entries) {
+      characters -= entries.remove(entry) ? entry.characters() : 0;
+    }
+  }
+
   public Comparator<Entry> order() {
     return order;
   }
