@@ -13,7 +13,9 @@ import jdk.incubator.vector.VectorSpecies;
 /** A substring search that compares a vector of first, middle and last bytes at a time. */
 public final class Needle implements WordTest {
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
-  private static final byte CASE_BIT = 0x20;
+
+  /** What a search in any case ignores of each byte. */
+  public static final byte CASE_BIT = 0x20;
 
   /**
    * How many bytes may be compared in vain for each one passed, before the search changes its way.

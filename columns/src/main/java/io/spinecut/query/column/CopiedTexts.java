@@ -71,6 +71,11 @@ public final class CopiedTexts {
     return new CopiedTexts(copier.bytes, starts, lengths, count);
   }
 
+  /** Gives up its bytes, for the next strings to be copied into. */
+  public void release(Scratch scratch) {
+    scratch.releaseText(bytes);
+  }
+
   public int count() {
     return count;
   }
@@ -107,7 +112,7 @@ public final class CopiedTexts {
     return into;
   }
 
-  void list(StringSink into) {
+  public void list(StringSink into) {
     into.addAll(bytes, starts, lengths, count);
   }
 
@@ -122,7 +127,7 @@ public final class CopiedTexts {
     Copier(Scratch scratch, int most) {
       starts = scratch.ints();
       lengths = scratch.ints();
-      bytes = new byte[Math.min(Long.BYTES * most, 1 << 15) + SPARE_BYTES];
+      bytes = scratch.text(Math.min(Long.BYTES * most, 1 << 15) + SPARE_BYTES);
     }
 
     @Override

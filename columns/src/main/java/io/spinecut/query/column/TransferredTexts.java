@@ -104,6 +104,7 @@ final class TransferredTexts extends Texts {
       source.list(sources, into);
     } else if (CopiedTexts.of(this, rows) instanceof CopiedTexts copied) {
       copied.list(into);
+      copied.release(scratch);
     } else {
       super.list(rows, into);
     }

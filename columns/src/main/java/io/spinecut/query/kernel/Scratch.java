@@ -1,5 +1,6 @@
 package io.spinecut.query.kernel;
 
+import java.util.ArrayDeque;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
@@ -20,6 +21,9 @@ public final class Scratch {
   /** A column of so few values gets a short array. */
   private static final int FEW = 3072;
 
+  /** One for each side of a comparison. */
+  private static final int KEPT_TEXTS = 2;
+
   private final Shelf<long[]> masks = new Shelf<>(capacity -> new long[capacity / 64 + 2]);
   private final Shelf<long[]> longs = new Shelf<>(long[]::new);
   private final Shelf<double[]> doubles = new Shelf<>(double[]::new);
@@ -38,6 +42,7 @@ public final class Scratch {
   private final List<List<Scratch>> others = new ArrayList<>();
 
   private final int[] othersLent = new int[Integer.SIZE];
+  private final ArrayDeque<byte[]> texts = new ArrayDeque<>(KEPT_TEXTS);
   private long[] stack = {};
   private int[] intStack = {};
   private long[] temporary = {};
@@ -109,6 +114,9 @@ public final class Scratch {
             + (FEW + SPARE_ROWS) * (8L * fewLongs.size + 4L * fewInts.size)
             + 8L * stack.length
             + 4L * intStack.length;
+    for (byte[] text : texts) {
+      bytes += text.length;
+    }
     for (List<Scratch> ofOneSize : others) {
       for (Scratch other : ofOneSize) {
         bytes += other.footprint();
@@ -189,6 +197,20 @@ public final class Scratch {
   }
 
   /** The same, with room for a level a row. */
+  /** An array of at least so many bytes for strings: one that was given back, if that fits. */
+  public byte[] text(int length) {
+    return texts.pollLast() instanceof byte[] kept && kept.length >= length
+        ? kept
+        : new byte[length];
+  }
+
+  /** Takes back such an array, which nothing refers to any more. */
+  public void releaseText(byte[] text) {
+    if (texts.size() < KEPT_TEXTS) {
+      texts.add(text);
+    }
+  }
+
   int[] intStack() {
     return intStack;
   }

@@ -1,5 +1,8 @@
 package io.spinecut.tree.text;
 
+import io.spinecut.tree.WordTest;
+import io.spinecut.tree.Needle;
+import java.util.List;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
@@ -32,6 +35,11 @@ final class GridStrings extends StringList {
 
   /** With one chosen string in so many, it is quicker to spell all than to take out their bits. */
   private static final int DENSE = 64;
+
+  /** For more words, or for so few strings, it is quicker to spell them than to search planes. */
+  private static final int MOST_WORDS = 4;
+
+  private static final int FEW_STRINGS = 4;
 
   private static final int MOST_LONE_READS = BLOCK_STRINGS / 4;
   private static final int LONE_BYTES = 4 << 10;
@@ -309,7 +317,7 @@ final class GridStrings extends StringList {
   @Override
   public void select(Predicate<Slice> test, long[] chosen, long[] into) {
     if (!(test instanceof TextRange range)) {
-      super.select(test, chosen, into);
+      selectByWords(test, chosen, into);
       return;
     }
     Bits.copy(chosen, into, size);
@@ -325,6 +333,52 @@ final class GridStrings extends StringList {
     keepAtLeast(range.high(), range.sharedBytes(), past);
     var _ = Bits.andNot(into, past, into, size);
     scratch.temporary.release(mark);
+  }
+
+  /** A word is tried at each position, where a few of its bytes mostly rule out every string. */
+  private void selectByWords(Predicate<Slice> test, long[] chosen, long[] into) {
+    List<Needle> words = WordTest.wordsOf(test);
+    if (words.isEmpty() || words.size() > MOST_WORDS || Bits.count(chosen, size) <= FEW_STRINGS) {
+      super.select(test, chosen, into);
+      return;
+    }
+    int mark = scratch.temporary.mark();
+    long[] having = scratch.temporary.mask(size);
+    long[] left = scratch.temporary.mask(size);
+    Bits.clearAll(having, size);
+    for (Needle word : words) {
+      for (int start = 0; start + word.bytes().length <= width; start++) {
+        if (keepHaving(word, start, Bits.andNot(chosen, having, left, size))) {
+          Bits.or(left, having, size);
+        }
+      }
+    }
+    if (((WordTest) test).isOnlyWords()) {
+      Bits.copy(having, into, size);
+    } else {
+      super.select(test, having, into);
+    }
+    scratch.temporary.release(mark);
+  }
+
+  /** Keeps the strings that have a word from a position on, and returns whether there are any. */
+  private boolean keepHaving(Needle word, int start, long[] strings) {
+    int mark = scratch.temporary.mark();
+    long[] others = scratch.temporary.mask(size);
+    boolean any = true;
+    for (int at = 0; any && at < word.bytes().length; at++) {
+      byte symbol = word.bytes()[at];
+      if (word.isAnyCase()) {
+        Bits.copy(strings, others, size);
+        boolean inOtherCase = keepEqual(start + at, (byte) (symbol ^ Needle.CASE_BIT), others);
+        any = keepEqual(start + at, symbol, strings) || inOtherCase;
+        Bits.or(others, strings, size);
+      } else {
+        any = keepEqual(start + at, symbol, strings);
+      }
+    }
+    scratch.temporary.release(mark);
+    return any;
   }
 
   /** Of strings that start with so many bytes of a bound, keeps those that aren't less than it. */

@@ -1,5 +1,6 @@
 package io.spinecut.query.operator.scalar;
 
+import io.spinecut.tree.StringSink;
 import io.spinecut.query.column.Coded;
 import io.spinecut.query.column.CopiedTexts;
 import io.spinecut.query.column.NumberMath;
@@ -79,27 +80,44 @@ final class TextPairs {
     }
     if (CopiedTexts.of(first, rows, ofFirst) instanceof CopiedTexts lefts
         && CopiedTexts.of(second, rows, ofSecond) instanceof CopiedTexts rights) {
-      return asked.unpack(lefts.equalTo(rights, scratch.mask()));
+      long[] equal = lefts.equalTo(rights, scratch.mask());
+      rights.release(scratch);
+      lefts.release(scratch);
+      return asked.unpack(equal);
     }
     long[] equal = scratch.copy(rows);
     retainOneByOne(scratch, first, second, Utf8::areEqual, equal);
     return equal;
   }
 
+  /** The first strings are often the longer, so they are tested as they are decoded. */
   static void retain(
       Scratch scratch, Texts first, Texts second, BiPredicate<Slice, Slice> test, long[] rows) {
-    if (!(CopiedTexts.of(first, rows) instanceof CopiedTexts lefts
-        && CopiedTexts.of(second, rows) instanceof CopiedTexts rights)) {
+    if (!(CopiedTexts.of(second, rows) instanceof CopiedTexts rights)) {
       retainOneByOne(scratch, first, second, test, rows);
       return;
     }
-    Slice left = new Slice();
-    Slice right = new Slice();
     long[] passed = scratch.emptyMask();
-    for (int at = 0; at < lefts.count(); at++) {
-      passed[at >>> 6] |= (test.test(lefts.read(at, left), rights.read(at, right)) ? 1L : 0) << at;
-      Cancellation.pollIfLong(Math.max(left.length(), right.length()));
+    StringSink lefts =
+        new StringSink() {
+          private final Slice right = new Slice();
+          private int at;
+
+          @Override
+          public void add(Slice left) {
+            passed[at >>> 6] |= (test.test(left, rights.read(at, right)) ? 1L : 0) << at;
+            at++;
+            Cancellation.pollIfLong(Math.max(left.length(), right.length()));
+          }
+        };
+    if (first.coded(rows) instanceof Coded coded
+        && CopiedTexts.of(first, rows, coded) instanceof CopiedTexts copied) {
+      copied.list(lefts);
+      copied.release(scratch);
+    } else {
+      first.list(rows, lefts);
     }
+    rights.release(scratch);
     Bits.deposit(passed, scratch.copy(rows), scratch.rows(), rows);
   }
 

@@ -65,6 +65,10 @@ public final class Carrying {
             List.of(mask, input),
             Support.within(0, 1),
             frame -> {
+              if (input instanceof OfFields<V> items
+                  && frame.scratch().isEmpty(frame.among(rows(frame, items.mask), mask))) {
+                return new Cells.Builder<V>(frame.scratch()).build();
+              }
               Cells<V> cells = frame.get(input);
               return cells.on(frame.among(cells.valid(), mask));
             });
@@ -256,20 +260,46 @@ public final class Carrying {
       Operator<long[]> mask,
       List<Field> fields,
       Function<List<Datum>, V> body) {
-    return Operator.local(
-        name,
-        List.of(kind, FieldReader.forms(fields)),
-        FieldReader.inputs(fields, mask),
-        Support.within(0),
-        frame -> {
-          long[] rows = rows(frame, mask);
-          List<FieldReader> readers = FieldReader.all(frame, fields, rows);
-          IntFunction<V> ofRow = row -> body.apply(FieldReader.readAll(readers, row));
-          return new Cells<>(
-              rows,
-              readers.size() == 1 ? readers.getFirst().onceEach(rows, ofRow) : ofRow,
-              new FieldMembers(frame, fields));
-        });
+    return new OfFields<>(name, kind, mask, fields, body);
+  }
+
+  /** It unpacks its fields' codes at once, which is in vain if none of its rows is wanted. */
+  private static final class OfFields<V> extends Operator<Cells<V>> {
+    final Operator<long[]> mask;
+    private final List<Field> fields;
+    private final Function<List<Datum>, V> body;
+
+    OfFields(
+        String name,
+        Object kind,
+        Operator<long[]> mask,
+        List<Field> fields,
+        Function<List<Datum>, V> body) {
+      super(
+          Scope.CONSTANT,
+          name,
+          List.of(kind, FieldReader.forms(fields)),
+          FieldReader.inputs(fields, mask));
+      this.mask = mask;
+      this.fields = fields;
+      this.body = body;
+    }
+
+    @Override
+    public Support support() {
+      return Support.within(0);
+    }
+
+    @Override
+    public Cells<V> evaluate(Frame frame) {
+      long[] rows = rows(frame, mask);
+      List<FieldReader> readers = FieldReader.all(frame, fields, rows);
+      IntFunction<V> ofRow = row -> body.apply(FieldReader.readAll(readers, row));
+      return new Cells<>(
+          rows,
+          readers.size() == 1 ? readers.getFirst().onceEach(rows, ofRow) : ofRow,
+          new FieldMembers(frame, fields));
+    }
   }
 
   /** A count from each valid row's object, by a pure function that the name tells apart. */
