@@ -126,7 +126,10 @@ final class SlicedStrings extends BlockedStrings {
       if (wordIndex == null) {
         new GramFilter(blocks).find(word, parts, partsEnd(), pool, likely);
       } else {
-        Bits.fill(likely, blocks);
+        Bits.clearAll(likely, blocks);
+        for (int block = nextBlock(chosen, 0); block >= 0; block = nextBlock(chosen, block + 1)) {
+          Bits.set(likely, block);
+        }
       }
       if (Bits.isEmpty(likely, blocks)) {
         continue;

@@ -182,7 +182,7 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
   }
 
   /** The first block from a given one on that has a chosen string, or -1. */
-  private int nextBlock(long[] chosen, int from) {
+  final int nextBlock(long[] chosen, int from) {
     int index = Bits.next(chosen, first(from), size);
     return index < 0 ? -1 : index < first(from + 1) ? from : blockOf(index);
   }
