@@ -260,7 +260,9 @@ public final class StoredTexts extends Texts {
     if (column.areAllLongs()) {
       return new Surrogates(Surrogates.Form.INTEGERS, numbers(rows));
     }
-    return column.hasStoredLengths() ? new Surrogates(Surrogates.Form.LENGTHS, lengths(rows)) : null;
+    return column.hasStoredLengths()
+        ? new Surrogates(Surrogates.Form.LENGTHS, lengths(rows))
+        : null;
   }
 
   @Override

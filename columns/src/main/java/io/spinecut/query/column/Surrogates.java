@@ -18,7 +18,8 @@ public record Surrogates(Form form, Numbers numbers) {
 
     static Form of(Timestamps stored) {
       Slice text = stored.earliest();
-      ClockForm clock = Objects.requireNonNull(ClockForm.of(text.bytes(), text.start(), text.end()));
+      ClockForm clock =
+          Objects.requireNonNull(ClockForm.of(text.bytes(), text.start(), text.end()));
       return new Form(clock.code(), clock.scale());
     }
   }

@@ -1,8 +1,8 @@
 package io.spinecut.query.kernel;
 
-import java.util.ArrayDeque;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -34,9 +34,6 @@ public enum Threshold {
   KEPT_GROUPS(40_000_000),
   /** With so many pieces, writing the tasks' inputs takes long enough to share among threads. */
   PARALLEL_PIECES(20_000),
-  /** With so many tasks for each worker, a top ten gains more from a cutoff than its round costs. */
-  TASKS_FOR_A_CUTOFF(40),
-
   /** Each of a row's keys carries all of them along, if it has no more than this. */
   CARRIED_KEYS(32),
   /**
@@ -44,7 +41,12 @@ public enum Threshold {
    */
   KEYS_FOR_A_VALUE(32),
   /** A text of so many bytes is searched again for each value that is compared with its words. */
-  SEARCHED_BYTES(4_096);
+  SEARCHED_BYTES(4_096),
+
+  /**
+   * With so many tasks for each worker, a top ten gains more from a cutoff than its round costs.
+   */
+  TASKS_FOR_A_CUTOFF(40);
 
   private static final ScopedValue<Map<Threshold, Integer>> LOWERED = ScopedValue.newInstance();
 

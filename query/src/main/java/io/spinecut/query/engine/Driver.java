@@ -1,6 +1,5 @@
 package io.spinecut.query.engine;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.model.Answer;
@@ -18,6 +17,7 @@ import io.spinecut.tree.Skeleton;
 import java.io.DataInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;

@@ -139,7 +139,10 @@ public final class Trace {
         boolean isRepeat = next.pass() == lastPass;
         work = "pass " + (next.pass() + 1) + (isRepeat ? " again" : " over the document");
         if (!isRepeat || wave == null) {
-          notes.add(isRepeat ? "with keys that were looked up, or for groups that span tasks" : indexUse());
+          notes.add(
+              isRepeat
+                  ? "with keys that were looked up, or for groups that span tasks"
+                  : indexUse());
         }
         if (wave != null) {
           notes.add(wave);

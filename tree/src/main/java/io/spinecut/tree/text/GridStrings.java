@@ -1,11 +1,10 @@
 package io.spinecut.tree.text;
 
-import io.spinecut.tree.WordTest;
 import io.spinecut.tree.Needle;
-import java.util.List;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
+import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.Bytes;
@@ -16,6 +15,7 @@ import io.spinecut.tree.bits.Processor;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.bits.SymbolKernels;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

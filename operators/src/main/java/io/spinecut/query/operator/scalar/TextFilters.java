@@ -1,16 +1,7 @@
 package io.spinecut.query.operator.scalar;
 
-import java.util.stream.Collectors;
-import java.util.Arrays;
-import java.util.Map;
-import io.spinecut.query.column.Coded;
-import io.spinecut.query.column.CopiedTexts;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Cancellation;
-import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Relation;
-import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
@@ -19,10 +10,13 @@ import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.bits.Bits;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Filters on strings, which hand a column each test in a form that it can read. */
 public final class TextFilters {

@@ -1,6 +1,5 @@
 package io.spinecut.query.operator.scalar;
 
-import io.spinecut.tree.StringSink;
 import io.spinecut.query.column.Coded;
 import io.spinecut.query.column.CopiedTexts;
 import io.spinecut.query.column.NumberMath;
@@ -13,6 +12,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
 import io.spinecut.tree.bits.Bits;
 import java.util.function.BiPredicate;
 

@@ -170,8 +170,7 @@ enum PickMonoid implements Monoid.Joining<Picks, Optional<Picked>> {
       }
     }
     boolean goesByRows =
-        picks.isInOrder()
-            || ((picks.isBelow() || axis == Axis.ANCESTOR) && !nest(shape, valid));
+        picks.isInOrder() || ((picks.isBelow() || axis == Axis.ANCESTOR) && !nest(shape, valid));
     return goesByRows
         ? picks.through(Transfer.byRow(scratch, valid, seeing, () -> bestRows(shape, axis, valid)))
         : picks.at(scratch, seeing, () -> best(shape, axis, picks.positionsOn(scratch, valid)));

@@ -1,25 +1,25 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.query.operator.scalar.Logic;
-import io.spinecut.query.physical.Filter;
-import java.util.Arrays;
-import io.spinecut.query.column.Transfer;
-import io.spinecut.query.column.Members;
-import io.spinecut.query.kernel.Selection;
-import io.spinecut.query.kernel.Forest;
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Members;
+import io.spinecut.query.column.Transfer;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Forest;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.item.OwnedRows;
 import io.spinecut.query.operator.item.ScannedCells;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.order.ValueSet;
+import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ public final class SetMatches {
   @SuppressWarnings("ArrayRecordComponent")
   private record Holdings(long[] rows, int[] holderOf, Scratch ofHolders, OwnedRows holders) {
     static Holdings of(Scratch scratch, Cells<?> sets, long[] rows) {
-      if (!(sets.members() instanceof Members.Shared(Transfer down, Scratch above, Cells<?> given))) {
+      if (!(sets.members()
+          instanceof Members.Shared(Transfer down, Scratch above, Cells<?> given))) {
         OwnedRows own = OwnedRows.of(scratch, sets.on(rows));
         return new Holdings(own.owners(), scratch.counting(scratch.rows()), scratch, own);
       }

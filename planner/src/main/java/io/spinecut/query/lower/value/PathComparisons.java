@@ -1,9 +1,5 @@
 package io.spinecut.query.lower.value;
 
-import io.spinecut.query.operator.order.ItemSet;
-import io.spinecut.query.physical.Operator;
-import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Mask;
@@ -12,8 +8,12 @@ import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.lower.value.Value.Members;
 import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.sink.SetMatches;
+import io.spinecut.query.physical.Operator;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.spinecut.tree.format.v3;
 
-import io.spinecut.tree.text.StringList;
 import io.spinecut.tree.Limb;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
@@ -13,6 +12,7 @@ import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
+import io.spinecut.tree.text.StringList;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
