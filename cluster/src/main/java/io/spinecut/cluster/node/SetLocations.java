@@ -70,6 +70,11 @@ final class SetLocations implements Locations {
   }
 
   @Override
+  public long costWorthACall() {
+    return VersionLocations.ROWS_WORTH_A_CALL;
+  }
+
+  @Override
   public List<Holder> holders(int chunk) {
     int at = documentOf(chunk);
     return members.get(at).holders(chunk - set.firstChunk(at));

@@ -19,6 +19,9 @@ import java.util.Optional;
 
 /** A version's chunks by its manifest and the catalog's placement, for one query. */
 public final class VersionLocations implements Locations {
+  /** Of about 20 MB of source. */
+  static final long ROWS_WORTH_A_CALL = 2_000_000;
+
   /** The queries on a version share its holders, until a copy or a member changes. */
   private static final Cache<Manifest, Holders> KNOWN =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
@@ -99,6 +102,11 @@ public final class VersionLocations implements Locations {
   @Override
   public long cost(int chunk) {
     return Math.max(1, manifest.chunkCost(chunk));
+  }
+
+  @Override
+  public long costWorthACall() {
+    return ROWS_WORTH_A_CALL;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.spinecut.cluster.scheduler;
 
 import io.spinecut.query.model.Superstep;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
@@ -16,6 +17,9 @@ final class Assignment {
 
   /** Moving a task in a later superstep also loses what the worker kept from the earlier ones. */
   private static final double LATER_SLACK = 0.25;
+
+  /** Calling fewer than these would save next to nothing. */
+  private static final int MANY_WORKERS = 64;
 
   private Assignment() {}
 
@@ -40,7 +44,12 @@ final class Assignment {
       slot.prefer(job.lastWorker(slot.chunk));
       run.slots[index] = slot;
     }
-    Balancer.balance(run.slots, run.shares.values(), job.hasResults() ? LATER_SLACK : FIRST_SLACK);
+    long tolerated = isSmall(run) ? job.locations().costWorthACall() : 0;
+    if (tolerated > 0 && !job.hasResults()) {
+      Cover.choose(run.slots, tolerated);
+    }
+    double slack = job.hasResults() ? LATER_SLACK : FIRST_SLACK;
+    Balancer.balance(run.slots, run.shares.values(), slack, tolerated);
     for (Slot slot : run.slots) {
       Share share = slot.copies[slot.chosen];
       if (share.firstCall == null) {
@@ -51,6 +60,16 @@ final class Assignment {
       share.stats.setTasks(share.firstCall.slots.size());
     }
     return run;
+  }
+
+  /** Whether its calls would take longer than its tasks, if every holder had one. */
+  private static boolean isSmall(SuperstepRun run) {
+    if (run.shares.size() < MANY_WORKERS || run.job.background) {
+      return false;
+    }
+    long cost = Arrays.stream(run.slots).mapToLong(slot -> slot.cost).sum();
+    long threads = run.shares.values().stream().mapToLong(share -> share.threads).sum();
+    return 2 * cost < threads * run.job.locations().costWorthACall();
   }
 
   private static Share[] shares(

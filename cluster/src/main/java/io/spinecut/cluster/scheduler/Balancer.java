@@ -15,8 +15,9 @@ final class Balancer {
    * Sets each slot's {@code chosen}, which holds the preferred copy at first.
    *
    * @param slack how far past the ideal finish a worker may be, as a share, and keep its tasks
+   * @param tolerated the load that it keeps in any case
    */
-  static void balance(Slot[] slots, Collection<Share> shares, double slack) {
+  static void balance(Slot[] slots, Collection<Share> shares, double slack, long tolerated) {
     double cost = 0;
     for (Slot slot : slots) {
       if (slot.copies[slot.chosen].distrust() > 0) {
@@ -30,7 +31,7 @@ final class Balancer {
     for (Share share : shares) {
       speed += share.distrust() > 0 ? 0 : 1 / share.pace;
     }
-    double limit = cost / speed * (1 + slack);
+    double limit = Math.max(cost / speed * (1 + slack), (double) tolerated);
     boolean moved = true;
     for (int pass = 0; pass < PASSES && moved; pass++) {
       moved = false;

@@ -38,6 +38,11 @@ public interface Locations {
   /** Positive, and roughly in proportion to the time of a task on the chunk. */
   long cost(int chunk);
 
+  /** The {@link #cost} that keeps a thread busy for a millisecond or two, or 0 if unknown. */
+  default long costWorthACall() {
+    return 0;
+  }
+
   /**
    * The workers with a copy, alive or not. The first is preferred, so keep the order stable. Chunks
    * that have the same holders are scheduled faster if they share one list.

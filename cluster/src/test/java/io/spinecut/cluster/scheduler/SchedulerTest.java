@@ -73,6 +73,28 @@ class SchedulerTest {
   }
 
   @Test
+  void aSmallDocumentGoesToTheSameFewSoundWorkersInEveryPass() {
+    SimulatedCluster large = new SimulatedCluster(1, 240, 1, HedgePolicy.DEFAULT);
+    Document small = large.dealtDocument(500, MILLIS / 5);
+    large.scheduler.setReachable("w0", false);
+    large.scheduler.setWarming("w1", true);
+    large.submit(0, small, 2);
+    large.submit(100 * MILLIS, small, 1);
+    large.runToEnd();
+    List<SuperstepRun> runs = large.queries.stream().flatMap(it -> it.runs.stream()).toList();
+    assertThat(called(runs.getFirst())).hasSizeLessThan(120).doesNotContain("w0", "w1");
+    assertThat(runs).hasSize(3).allMatch(run -> called(run).equals(called(runs.getFirst())));
+    assertThat(large.queries).noneMatch(SimulatedQuery::failed);
+  }
+
+  private static List<String> called(SuperstepRun run) {
+    return run.shares.values().stream()
+        .filter(share -> share.firstCall != null)
+        .map(share -> share.worker.id)
+        .toList();
+  }
+
+  @Test
   void manyOpenCallsSendFewerBatchesAndOnlyAPausedWorkerIsHedged() {
     SimulatedCluster large = new SimulatedCluster(1, 1_000, 1, HedgePolicy.DEFAULT);
     Document huge = large.document(16_000, 3 * MILLIS);

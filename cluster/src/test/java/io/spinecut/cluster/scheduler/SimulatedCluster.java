@@ -183,6 +183,11 @@ final class SimulatedCluster implements Network {
     }
 
     @Override
+    public long costWorthACall() {
+      return 2 * MILLIS;
+    }
+
+    @Override
     public List<Holder> holders(int chunk) {
       return copies.get(chunk);
     }
