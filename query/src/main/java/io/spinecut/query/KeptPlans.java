@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  */
 final class KeptPlans<K, V> {
   /** In operators or nodes, of which a hundred make an everyday plan. */
-  private static final int MAX_WEIGHT = 16_000;
+  private static final long MAX_WEIGHT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 15, 16_000, 256_000);
 
   private static final int MAX_VARIANTS = 6;
 

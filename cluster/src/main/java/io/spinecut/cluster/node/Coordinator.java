@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import io.grpc.Channel;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
@@ -47,6 +48,7 @@ import io.spinecut.cluster.queries.RecentAnswers;
 import io.spinecut.cluster.queries.ResultGuard;
 import io.spinecut.cluster.queries.ResultService;
 import io.spinecut.cluster.queries.Reuse;
+import io.spinecut.cluster.queries.SharedForms;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
@@ -60,6 +62,7 @@ import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.security.ReloadingKey;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Standing;
+import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.tree.DocumentSet;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.error.SpinecutException;
@@ -125,11 +128,12 @@ final class Coordinator {
       BooleanSupplier leads,
       AppendEndpoint appends,
       ApiAddresses apis,
+      SharedForms forms,
       Consumer<String> onStop,
       Parts parts) {
     var coordinator = new Coordinator(config, identity, link, parts);
     appends.serve(coordinator.storage.uploads());
-    return coordinator.serve(config, identity, link, leads, apis, onStop, parts);
+    return coordinator.serve(config, identity, link, leads, apis, forms, onStop, parts);
   }
 
   private ApiServer serve(
@@ -138,6 +142,7 @@ final class Coordinator {
       CatalogLink link,
       BooleanSupplier leads,
       ApiAddresses apis,
+      SharedForms forms,
       Consumer<String> onStop,
       Parts parts) {
     Catalog catalog = link.catalog();
@@ -168,9 +173,14 @@ final class Coordinator {
         RecentAnswers.configuredBytes() == 0
             ? null
             : parts.add(new Reuse(new AnswerHomes(link.voters()::seats, channels::get)));
+    Evaluator evaluator =
+        forms.serve(
+            this::open,
+            () -> coordinators(link),
+            version -> VersionInfo.of(version).sourceBytes() >= projecting.leastBytes());
     QueryService queries =
         new QueryService(
-            catalog, this::open, metrics, config.runningQueries(), config.waitingQueries(), reuse);
+            catalog, evaluator, metrics, config.runningQueries(), config.waitingQueries(), reuse);
     started.complete(queries);
     var newVersions = new NewVersions(view, queries, storage.manifests());
     parts.add(new Chore("new-versions", REFRESH, REFRESH.dividedBy(2), newVersions::follow));
@@ -262,7 +272,7 @@ final class Coordinator {
                   config.host(),
                   config.port(),
                   identity,
-                  List.of(presence, link.witness(), apis),
+                  List.of(presence, link.witness(), apis, forms),
                   link.fence()));
       parts.add(presence.announce(server.address(), new Twins(transfers, link.fence(), onStop)));
     }
@@ -295,6 +305,17 @@ final class Coordinator {
         .orElseThrow(
             () -> SpinecutException.unavailable("NODE_UNREACHABLE", "it has left the cluster"))
         .getAddress();
+  }
+
+  /** All nodes that may serve the API, this one included. */
+  private List<Channel> coordinators(CatalogLink link) {
+    Stream<String> apart =
+        view.members().stream()
+            .filter(member -> member.getRole() == Member.Role.COORDINATOR)
+            .map(Member::getAddress);
+    return Stream.concat(link.voters().seats().stream(), apart)
+        .<Channel>map(channels::get)
+        .toList();
   }
 
   private Evaluator.Opened open(String queryId, QueryVersions versions) {

@@ -11,6 +11,7 @@ import io.spinecut.cluster.catalog.consensus.VoterConfig;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.ingest.AppendEndpoint;
 import io.spinecut.cluster.queries.RecentAnswers;
+import io.spinecut.cluster.queries.SharedForms;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.TaskService;
@@ -167,6 +168,7 @@ public final class Node implements AutoCloseable {
     OwnVoter own = null;
     var appends = new AppendEndpoint();
     var apis = new ApiAddresses();
+    SharedForms forms = parts.add(new SharedForms());
     if (config.role() == NodeConfig.Role.CATALOG) {
       Voter voter = parts.add(Voter.start(voterConfig(config), channels, failure::complete));
       parts.add(
@@ -175,7 +177,13 @@ public final class Node implements AutoCloseable {
               config.port(),
               identity,
               List.of(
-                  voter.service(), voter.relay(), witness, new RecentAnswers(), appends, apis)));
+                  voter.service(),
+                  voter.relay(),
+                  witness,
+                  new RecentAnswers(),
+                  appends,
+                  apis,
+                  forms)));
       own = new OwnVoter(voterConfig(config).address(), voter.service());
     }
     Catalog catalog = parts.add(RemoteCatalog.connect(channels, voters, witness, own));
@@ -191,7 +199,8 @@ public final class Node implements AutoCloseable {
     if (config.servesApi()) {
       BooleanSupplier leads = own == null ? () -> false : own::leads;
       api =
-          Coordinator.start(config, identity, link, leads, appends, apis, failure::complete, parts);
+          Coordinator.start(
+              config, identity, link, leads, appends, apis, forms, failure::complete, parts);
       apis.announce(config.apiUrl(api.url().getPort()));
     }
     LOG.atInfo()

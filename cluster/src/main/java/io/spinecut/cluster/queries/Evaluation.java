@@ -252,6 +252,9 @@ final class Evaluation {
           hasExchanged,
           () -> evaluator.open(key.label() + "/trial", versions));
     }
+    if (!answer.hasFailure() && projects && key.laterPage() == null) {
+      evaluator.answered(query, page, versions.own(), projection.read());
+    }
     return new Computed(
         answer, kept == null ? ByteString.EMPTY : ByteString.copyFrom(kept.toBytes()));
   }

@@ -12,6 +12,7 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.Layout;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ public interface Evaluator {
 
   /** Throws a retryable error if a manifest is out of reach. */
   Opened open(String queryId, QueryVersions versions);
+
+  /** Hears of a user's query that has its answer, and the IDs of the projections that gave it. */
+  default void answered(Query query, Page page, Version version, List<String> projections) {}
 
   /** For the cluster's own small questions. It takes no hold, and fails if the version goes. */
   default Answer runInBackground(String label, Version version, Query query, Page page) {

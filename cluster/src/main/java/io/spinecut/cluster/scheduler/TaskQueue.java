@@ -35,7 +35,10 @@ final class TaskQueue<C> {
   private static final long LITTLE_WORK_NANOS = 5_000_000;
   private static final long LIGHT_WORK_NANOS = 30_000_000;
   private static final long LIGHT_LEAD_NANOS = 60_000_000_000L;
-  private static final long HURRIED_LEAD_NANOS = 40_000_000_000L;
+
+  /** Less than the head start of a quiet user. */
+  private static final long HURRIED_LEAD_NANOS = 20_000_000_000L;
+
   private static final long DEFERRAL_NANOS = 200_000_000;
 
   /** A query keeps its place in line while it needs no more than this of a worker. */
