@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the spellings of a join to one: a look-up, {@code ROWS[filter][key = $row/key]}. A loop or
- * a {@code some} over a path from the root takes its own conditions and its first equality with the
- * rows in hand as predicates. No condition then meets fewer rows than it did.
+ * a {@code some} over a path from the root takes its own conditions and its first equalities with
+ * the rows in hand as predicates. No condition then meets fewer rows than it did.
  */
 final class JoinLoops {
   /** No query can write this variable. */
@@ -207,18 +207,18 @@ final class JoinLoops {
             before.add(clause);
         case Clause.Where(_, Expr test) when ofRow(test, own) instanceof Expr filter ->
             rows = filtered(rows, filter);
-        case Clause.Where(_, Expr.Comparison test) -> {
-          for (List<Expr> sides : Relations.equated(test)) {
-            if (ofRow(sides.getFirst(), own) instanceof Expr key
-                && Collections.disjoint(Exprs.variables(sides.getLast()), inner)
-                && inHand(sides.getLast(), lets, before) instanceof Expr value) {
-              Expr link = new Expr.Comparison(at, test.relation(), test.general(), key, value);
-              before.add(new Clause.For(at, row, null, filtered(rows, link)));
-              before.addAll(passed);
-              return Paths.both(before, clauses.subList(next + 1, clauses.size()));
-            }
+        case Clause.Where _ -> {
+          int end = next;
+          for (;
+              end < clauses.size()
+                  && clauses.get(end) instanceof Clause.Where(_, Expr test)
+                  && link(test, own, inner, lets, before) instanceof Expr link;
+              end++) {
+            rows = filtered(rows, link);
           }
-          return null;
+          before.add(new Clause.For(at, row, null, rows));
+          before.addAll(passed);
+          return end == next ? null : Paths.both(before, clauses.subList(end, clauses.size()));
         }
         case Clause.Let(_, String name, Expr value) when isFresh(name, earlier) -> {
           if (Collections.disjoint(Exprs.variables(value), inner)) {
@@ -248,6 +248,29 @@ final class JoinLoops {
     return null;
   }
 
+  /**
+   * An equality of a loop's row and those in hand as a predicate on the first, or else null.
+   *
+   * @param own what some variables are from the loop's row
+   * @param inner those, and the others that are bound after it
+   */
+  private static @Nullable Expr link(
+      Expr test,
+      Map<String, Expr> own,
+      Set<String> inner,
+      Map<String, Expr> lets,
+      List<Clause> before) {
+    for (List<Expr> sides : Relations.equated(test)) {
+      if (test instanceof Expr.Comparison(int at, var relation, boolean general, _, _)
+          && ofRow(sides.getFirst(), own) instanceof Expr key
+          && Collections.disjoint(Exprs.variables(sides.getLast()), inner)
+          && inHand(sides.getLast(), lets, before) instanceof Expr value) {
+        return new Expr.Comparison(at, relation, general, key, value);
+      }
+    }
+    return null;
+  }
+
   /** Whether none of some clauses has that name. */
   private static boolean isFresh(String name, List<Clause> clauses) {
     var earlier = new Expr.Flwor(0, clauses, new Expr.Sequence(0, List.of()));
@@ -271,7 +294,9 @@ final class JoinLoops {
     if (Exprs.usesPosition(value)) {
       return null;
     }
-    before.add(new Clause.Let(at, ITEM, new Expr.ContextItem(at)));
+    if (before.stream().noneMatch(it -> it.binds().contains(ITEM))) {
+      before.add(new Clause.Let(at, ITEM, new Expr.ContextItem(at)));
+    }
     return Paths.from(new Expr.Variable(at, ITEM), Paths.steps(Paths.normalized(value)));
   }
 

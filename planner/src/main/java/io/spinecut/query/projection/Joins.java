@@ -74,7 +74,14 @@ final class Joins {
     }
     if (Relations.scan(expr) instanceof Scan scan
         && Relations.lookup(scan) instanceof Lookup lookup) {
-      return matches(expr, lookup, scope);
+      Lookup wide = Relations.withAllKeys(lookup);
+      if (rewrite.partOf(wide.keys()) != null) {
+        return matches(expr, wide, scope);
+      }
+      // One key alone could give far more pairs than the source has by all of them.
+      return wide.equals(lookup) || hasUniqueSide(lookup, scope)
+          ? matches(expr, lookup, scope)
+          : null;
     }
     if (expr instanceof Expr.Variable(int at, String name)
         && paired.contains(expr)
@@ -86,6 +93,15 @@ final class Joins {
     }
     notePairedIn(expr);
     return null;
+  }
+
+  private boolean hasUniqueSide(Lookup lookup, Scope scope) {
+    return (rewrite.partOf(lookup.keys()) instanceof Part part && part.isUnique())
+        || isUnique(scope.variables().get(Exprs.variables(lookup.value()).getFirst()));
+  }
+
+  private static boolean isUnique(@Nullable Shape rows) {
+    return rows != null && rows.part() instanceof Part part && part.isUnique();
   }
 
   private void notePairedIn(Expr expr) {
@@ -135,11 +151,17 @@ final class Joins {
    * @param count the call that counts the pairs, if that is what is read
    */
   @Nullable Shape pairs(Expr.Flwor flwor, @Nullable Expr count, Scope scope) {
-    if (!(Relations.join(flwor) instanceof Join join
-        && rewrite.partOf(join.left().keys()) instanceof Part left
-        && rewrite.partOf(join.right().keys()) instanceof Part right)) {
-      return null;
+    for (Join join : Relations.joins(flwor)) {
+      if (rewrite.partOf(join.left().keys()) instanceof Part left
+          && rewrite.partOf(join.right().keys()) instanceof Part right) {
+        return pairs(flwor, count, join, left, right, scope);
+      }
     }
+    return null;
+  }
+
+  private @Nullable Shape pairs(
+      Expr.Flwor flwor, @Nullable Expr count, Join join, Part left, Part right, Scope scope) {
     int at = flwor.position();
     if (left.isUnique() || right.isUnique()) {
       var rest = new Expr.Flwor(at, join.rest(), flwor.result());
@@ -171,7 +193,11 @@ final class Joins {
     int at = rest.position();
     Loop many = join.left();
     Loop one = join.right();
-    Expr key = Paths.from(new Expr.Variable(at, many.variable()), Paths.steps(many.keys().key()));
+    Expr key =
+        Side.keyOf(
+            Side.membersOf(many.keys().key()).stream()
+                .map(it -> Paths.from(new Expr.Variable(at, many.variable()), Paths.steps(it)))
+                .toList());
     // These two only hold the places of what replaces them.
     Expr rows = new Expr.Sequence(at, List.of());
     Expr match = new Expr.Sequence(at, List.of());

@@ -82,7 +82,11 @@ public final class ProjectionRewrite {
   /** The ways to read a query, which mean the same. */
   static List<Expr> bodiesOf(Program query) {
     Expr body = Inlining.bodyOf(query);
-    return Stream.of(body, NestedLoops.merged(body)).distinct().map(JoinLoops::asLookups).toList();
+    Expr joined = JoinLoops.asLookups(body);
+    return Stream.of(
+            joined, JoinLoops.asLookups(NestedLoops.merged(body)), SeveralKeys.byOwners(joined))
+        .distinct()
+        .toList();
   }
 
   private static Optional<Rewritten> of(Expr body, Projection projection) {

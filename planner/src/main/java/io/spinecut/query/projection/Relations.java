@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads expressions as {@link Relation}s. Each method gives null for one of another form. */
@@ -127,7 +129,36 @@ final class Relations {
         : List.of();
   }
 
-  static @Nullable Join join(Expr.Flwor flwor) {
+  /** The same look-up, with the equalities that follow its first as further keys. */
+  static Lookup withAllKeys(Lookup lookup) {
+    List<Expr> keys = new ArrayList<>(List.of(lookup.keys().key()));
+    List<Expr> values = new ArrayList<>(List.of(lookup.value()));
+    Set<String> inHand = Set.copyOf(Exprs.variables(lookup.value()));
+    Expr rows = lookup.keys().scan().rows();
+    for (Expr test : lookup.after()) {
+      if (inHand.size() != 1
+          || !(lookup(new Scan(rows, List.of(test))) instanceof Lookup next)
+          || !inHand.equals(Set.copyOf(Exprs.variables(next.value())))) {
+        break;
+      }
+      keys.add(next.keys().key());
+      values.add(next.value());
+    }
+    return new Lookup(
+        new Keys(lookup.keys().scan(), Side.keyOf(keys)),
+        Side.keyOf(values),
+        lookup.after().subList(keys.size() - 1, lookup.after().size()));
+  }
+
+  /** By all of its first equalities, and by the first alone. */
+  static List<Join> joins(Expr.Flwor flwor) {
+    return Stream.concat(
+            Stream.ofNullable(join(flwor, Relations::withAllKeys)),
+            Stream.ofNullable(join(flwor, it -> it)))
+        .toList();
+  }
+
+  private static @Nullable Join join(Expr.Flwor flwor, UnaryOperator<Lookup> keys) {
     List<Clause> clauses = withOneConditionEach(flwor.clauses());
     if (!(clauses.getFirst() instanceof Clause.For first && loop(first) instanceof Scan outer)) {
       return null;
@@ -148,7 +179,7 @@ final class Relations {
     }
     List<Clause> rest = clauses.subList(at + 1, clauses.size());
     return lookup(inner) instanceof Lookup lookup
-        ? joinByPredicate(a, outer, second, lookup, rest)
+        ? joinByPredicate(a, outer, second, keys.apply(lookup), rest)
         : null;
   }
 

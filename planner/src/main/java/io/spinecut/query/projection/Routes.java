@@ -5,6 +5,7 @@ import io.spinecut.query.logical.Expr;
 import io.spinecut.query.projection.Projection.Part;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The paths between the nodes of a {@link Projection}. */
 record Routes(Projection projection, int at) {
@@ -91,8 +92,11 @@ record Routes(Projection projection, int at) {
       steps.add(new Expr.Step(at, Axis.PARENT, ((Expr.Step) step).test(), List.of()));
     }
     steps.addAll(toPart(to));
-    return Paths.both(
-        Paths.filtered(steps, List.of(Paths.call("exists", key(to)))), toRows(to, predicates));
+    List<Expr> isKeyed =
+        IntStream.range(0, to.side().keys().size())
+            .mapToObj(index -> Paths.call("exists", key(to, index)))
+            .toList();
+    return Paths.both(Paths.filtered(steps, isKeyed), toRows(to, predicates));
   }
 
   /** The same from what a group has of one side. */

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spells out the order of loops over rows as a sort, which a projection can then follow. Nodes are
- * in the order of how many precede them, and then of their depth. Both are {@link Total}s.
+ * Spells out the order of loops over rows as a sort, which a projection can then follow. A row's
+ * rank is the sum of two {@link Total}s.
  */
 final class RowOrder {
   private RowOrder() {}
@@ -29,14 +29,22 @@ final class RowOrder {
   }
 
   static Stream<Total> totals() {
-    return place(new Expr.ContextItem(0)).flatMap(Total::allIn);
+    return Total.allIn(rank(new Expr.ContextItem(0)));
   }
 
-  private static Stream<Expr> place(Expr row) {
-    NodeTest any = new NodeTest(NodeKind.ELEMENT, null);
-    return Stream.of(Axis.PRECEDING, Axis.ANCESTOR)
-        .map(axis -> new Expr.Step(row.position(), axis, any, List.of()))
-        .map(step -> Paths.call("count", Paths.from(row, List.of(step))));
+  /** How many elements begin before one. */
+  static Expr rank(Expr node) {
+    return new Expr.Arithmetic(
+        node.position(),
+        Expr.Operator.ADD,
+        count(node, Axis.PRECEDING),
+        count(node, Axis.ANCESTOR));
+  }
+
+  private static Expr count(Expr node, Axis axis) {
+    Expr step =
+        new Expr.Step(node.position(), axis, new NodeTest(NodeKind.ELEMENT, null), List.of());
+    return Paths.call("count", Paths.from(Paths.copy(node), List.of(step)));
   }
 
   /** Null unless each loop is over rows, and they give an array for each tuple, in no groups. */
@@ -53,8 +61,7 @@ final class RowOrder {
       if (clause instanceof Clause.For(int at, String row, var counter, Expr source)
           && counter == null
           && Relations.scan(source) != null) {
-        place(new Expr.Variable(at, row))
-            .forEach(it -> keys.add(new Clause.OrderKey(it, false, false)));
+        keys.add(new Clause.OrderKey(rank(new Expr.Variable(at, row)), false, false));
       } else if (!(clause instanceof Clause.Let || clause instanceof Clause.Where)) {
         return null;
       }

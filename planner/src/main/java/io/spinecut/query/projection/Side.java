@@ -70,7 +70,7 @@ public final class Side {
     counted = like.counted;
   }
 
-  private static List<Expr> membersOf(Expr key) {
+  static List<Expr> membersOf(Expr key) {
     return key instanceof Expr.ArrayConstructor several ? several.members() : List.of(key);
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param path from a row
  */
 public record Total(String function, String path) {
-  private static final Set<Axis> NEAR = Set.of(Axis.CHILD, Axis.ATTRIBUTE);
+  private static final Set<Axis> NEAR = Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.PARENT);
   private static final Set<Axis> FAR =
       Set.of(
           Axis.DESCENDANT,

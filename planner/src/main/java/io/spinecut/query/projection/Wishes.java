@@ -45,8 +45,23 @@ public final class Wishes {
    * @param isPlannable says whether the engine accepts a rewritten query
    */
   public static List<Definition> of(Program query, Predicate<Program> isPlannable) {
+    List<Expr> bodies = ProjectionRewrite.bodiesOf(query);
+    Expr byOwners = SeveralKeys.byOwners(bodies.getFirst());
+    if (byOwners.equals(bodies.getFirst())) {
+      return of(bodies, query, isPlannable);
+    }
+    // Only a build shows whether a row has several keys. If so, all of these fail.
+    List<Definition> single = of(List.of(bodies.getFirst()), query, isPlannable);
+    List<Definition> several = of(List.of(byOwners), query, isPlannable);
+    return Stream.concat(single.stream().limit(MOST_WISHES - 1), several.stream())
+        .limit(MOST_WISHES)
+        .toList();
+  }
+
+  private static List<Definition> of(
+      List<Expr> bodies, Program query, Predicate<Program> isPlannable) {
     var wishes = new Wishes();
-    ProjectionRewrite.bodiesOf(query).forEach(wishes::collect);
+    bodies.forEach(wishes::collect);
     List<Definition> counting = serving(wishes.counting.stream(), query, isPlannable);
     if (!counting.isEmpty()) {
       return counting;
@@ -90,7 +105,9 @@ public final class Wishes {
     List<Column> columns =
         Paths.both(
             Paths.both(Column.forNamesIn(query), List.of(Reach.ANY)),
-            Stream.concat(Total.allIn(Inlining.bodyOf(query)), RowOrder.totals())
+            Stream.concat(
+                    ProjectionRewrite.bodiesOf(query).stream().flatMap(Total::allIn),
+                    RowOrder.totals())
                 .map(it -> it.column(true))
                 .toList());
     try {
@@ -105,7 +122,7 @@ public final class Wishes {
               .toList();
       parts.forEach(Part::keyColumns);
       List<Key> keys = sides.getFirst().keys();
-      boolean isJoinable = keys.size() == 1 && keys.getFirst().kind() != Key.Kind.NUMBER;
+      boolean isJoinable = keys.stream().noneMatch(it -> it.kind() == Key.Kind.NUMBER);
       return Stream.of(new Projection(definition, true, parts, isJoinable, 0));
     } catch (SpinecutException _) {
       return Stream.empty();
@@ -117,7 +134,7 @@ public final class Wishes {
       if (Relations.aggregate(flwor) instanceof Aggregate aggregate) {
         addGroups(aggregate.keys(), DistinctCount.allIn(flwor, aggregate));
       }
-      if (Relations.join(flwor) instanceof Join join) {
+      for (Join join : Relations.joins(flwor)) {
         add(join.left().keys());
         add(join.right().keys());
       }
@@ -136,6 +153,7 @@ public final class Wishes {
     Relations.equated(expr).forEach(it -> addLikely(it.getFirst()));
     if (Relations.scan(expr) instanceof Scan scan) {
       if (Relations.lookup(scan) instanceof Lookup lookup) {
+        add(Relations.withAllKeys(lookup).keys());
         add(lookup.keys());
       }
       scan.filters().forEach(it -> addSemiJoined(it, scan));
@@ -185,6 +203,11 @@ public final class Wishes {
 
   /** The values of a loop's row that something is equal to. */
   private void addEquated(Expr expr, Scan scan, String variable) {
+    if (Relations.scan(expr) instanceof Scan other
+        && Relations.lookup(other) instanceof Lookup lookup
+        && Paths.ofOnly(variable, Relations.withAllKeys(lookup).value()) instanceof Expr key) {
+      add(new Keys(scan, key));
+    }
     for (List<Expr> two : Relations.equated(expr)) {
       if (!isLiteral(two.getLast()) && Paths.ofOnly(variable, two.getFirst()) instanceof Expr key) {
         add(new Keys(scan, key));

@@ -4,6 +4,7 @@ import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Key;
 import io.spinecut.query.projection.Side;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -13,11 +14,23 @@ import java.util.stream.Collectors;
  *
  * @param numbers a bit for each key of a group whose values are JSON numbers
  * @param respelled the same if any of those is written otherwise than it prints
- * @param isJoinable whether none is a time, or may be NaN, which is one group but equals nothing
+ * @param isJoinable whether any times have one form, and none may be NaN, which is one group but
+ *     equals nothing
  */
 record KeySurvey(int numbers, int respelled, boolean isJoinable) {
   /** What begins like this may equal another spelling, or fail beside one. */
   private static final String MAY_BE_TIME = "^\\s*[+\\-]?\\d{4,}-\\d\\d?-\\d";
+
+  private static final String PLAIN_TIME =
+      "^[0-9]{4}-[0-9]{2}-[0-9]{2}([T ]([01][0-9]|2[0-3]):[0-5][0-9]:[0-5][0-9](\\.[0-9]{1,9})?Z?)?$";
+
+  /** The keys with zeros for their digits, or "" for one that is no plain time. */
+  private static final String FORMS =
+      """
+      for $row in (%s) let $key := %s where exists($key)
+      group by $form := if (matches($key, '%s')) then translate($key, '123456789', '000000000') else ''
+      return $form\
+      """;
 
   private static final Set<String> SCALARS = Set.of("string", "number", "boolean");
 
@@ -37,7 +50,7 @@ record KeySurvey(int numbers, int respelled, boolean isJoinable) {
     int numbers = 0;
     int respelled = 0;
     int count = sides.getFirst().keys().size();
-    boolean isJoinable = count == 1;
+    boolean isJoinable = true;
     for (Side side : sides) {
       if (side.counted() instanceof Key key) {
         var _ = of(List.of(new Keyed(side.rowsText(), key)), isXml, inquirer);
@@ -54,7 +67,8 @@ record KeySurvey(int numbers, int respelled, boolean isJoinable) {
       isJoinable &= one.isJoinable;
     }
     if (!isJoinable && definition.isJoin()) {
-      throw Definition.refusal("a join has one key a side, which can't be a date or a time");
+      throw Definition.refusal(
+          "a join's dates or times must all be written in one form, with no offset");
     }
     return new KeySurvey(numbers, respelled, isJoinable);
   }
@@ -72,7 +86,9 @@ record KeySurvey(int numbers, int respelled, boolean isJoinable) {
             && inquirer.holds("exists(%s[string(.) != string(number(.))])".formatted(nodes));
     boolean isJoinable =
         kind != Key.Kind.NUMBER
-            && (holdsNumbers || sides.stream().noneMatch(it -> mayHoldTimes(it, isXml, inquirer)));
+            && (holdsNumbers
+                || sides.stream().noneMatch(it -> mayHoldTimes(it, isXml, inquirer))
+                || areTimesOfOneForm(sides, isXml, inquirer));
     if (respells && sides.size() > 1) {
       requireOneSpelling(nodes, "$row", "string($row)", inquirer);
     }
@@ -108,6 +124,16 @@ record KeySurvey(int numbers, int respelled, boolean isJoinable) {
         .equals(inquirer.rows(GROUPS.formatted(rows, written)))) {
       throw Definition.refusal("one value of the key is written in several ways");
     }
+  }
+
+  /** Those are equal just if they are written alike. */
+  private static boolean areTimesOfOneForm(List<Keyed> sides, boolean isXml, Inquirer inquirer) {
+    Set<String> forms = new HashSet<>();
+    for (Keyed side : sides) {
+      String query = FORMS.formatted(side.rows, Listing.writtenKey(side.key, isXml), PLAIN_TIME);
+      inquirer.rows(query).forEach(it -> forms.add(it.getFirst()));
+    }
+    return forms.size() == 1 && !forms.contains("");
   }
 
   private static boolean mayHoldTimes(Keyed side, boolean isXml, Inquirer inquirer) {

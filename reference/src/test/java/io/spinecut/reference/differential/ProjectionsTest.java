@@ -29,6 +29,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,10 +116,6 @@ class ProjectionsTest {
       strings = {
         "join",
         "many-to-many",
-        "correlated",
-        "listed-pairs",
-        "join-rows",
-        "join-spellings",
         "semi-join",
         "lookup",
         "scalars",
@@ -136,6 +134,62 @@ class ProjectionsTest {
     AtomicInteger served = new AtomicInteger();
     Seeds.forCases(600, seed -> checkWanted(kind, seed, asked, served));
     assertThat(served.get()).isGreaterThan(asked.get() / 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"correlated", "listed-pairs", "join-rows", "join-spellings", "join-keys"})
+  void soDoThoseOfJoinsThatUseBothSidesAtOnce(String kind) {
+    AtomicInteger asked = new AtomicInteger();
+    AtomicInteger served = new AtomicInteger();
+    Seeds.forCases(240, seed -> checkWanted(kind, seed, asked, served));
+    assertThat(served.get()).isGreaterThan(asked.get() / 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(for $a in /json/_ where some $b in /json/_ satisfies $b/u = $a/u and $b/s < $a/s and $a/n - $b/n = 1 return $a)",
+        "for $a in /json/_[n > 2], $b in /json/_ where $a/u = $b/u and $a/s > $b/s group by $k := $b/n return [$k, count($a), sum($a/n), sum($b/n)]",
+        "for $a in /json/_[n = 1], $b in /json/_ where $a/u = $b/u and $a/n < $b/n order by $b/n return [$a/s, $b/s]"
+      })
+  void aHotKeysPairsAreTheSameHoweverTheyAreCut(String text) {
+    Cut source = cut(skewed(70), false, 500);
+    Query query = Query.parse(text);
+    Built built = build(source, false, query.wantedProjections().getFirst(), 500);
+    ProjectedQuery projected = query.on(built.projection, source.layout()).orElseThrow();
+    Page page = new Page(0, Page.MAX_LIMIT);
+    var expected = query.run(source.layout(), page, source.oneThread()).answer();
+    for (Cut cut :
+        Cut.of(built.text.getBytes(UTF_8), Notation.JSON, IntStream.of(90, 700, 9_000))) {
+      assertThat(projected.run(cut.layout(), page, cut.flakyWorkers(1)).answer())
+          .as(cut.toString())
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aKeyWithMillionsOfPairsIsLeftToTheSource() {
+    Cut source = cut("[" + "{\"u\":1,\"n\":2},".repeat(1_500) + "{}]", false, 1 << 20);
+    Query query =
+        Query.parse(
+            "count(for $a in /json/_, $b in /json/_ where $a/u = $b/u and $a/n < $b/n return $a)");
+    Built built = build(source, false, query.wantedProjections().getFirst(), 1 << 20);
+    ProjectedQuery projected = query.on(built.projection, source.layout()).orElseThrow();
+    assertThatThrownBy(() -> projected.run(built.cut.layout(), Page.FIRST, built.cut.oneThread()))
+        .isInstanceOfSatisfying(
+            SpinecutException.class, it -> assertThat(it.code()).isEqualTo("TOO_MANY_PAIRS"));
+  }
+
+  /** Half of them have one key, and some have none, or no number. */
+  private static String skewed(int records) {
+    return IntStream.range(0, records)
+        .mapToObj(at ->
+            "{\"u\":%s,\"n\":%s,\"s\":\"s%d\"}"
+                .formatted(
+                    at % 2 == 0 ? "\"hot\"" : at % 9 == 0 ? "null" : "\"u" + at % 11 + "\"",
+                    at % 13 == 0 ? "null" : at % 5,
+                    at * 37 % 101))
+        .collect(Collectors.joining(",", "[", "]"));
   }
 
   private static void checkWanted(

@@ -39,8 +39,6 @@ final class Families implements Parts.Values<Datum> {
   private int slotCount;
 
   /** Throws {@code TOO_MANY_PAIRS}. */
-  @SuppressWarnings(
-      "ReferenceEquality") // Equal partners that aren't the same only take more slots.
   Families(Frame owners, Cells<ByPosition<BigDecimal>> partners) {
     this.owners = owners;
     Scratch scratch = owners.scratch();
@@ -51,6 +49,7 @@ final class Families implements Parts.Values<Datum> {
     int filled = 0;
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
       ByPosition<BigDecimal> own = partners.values().apply(row);
+      // Equal partners that aren't the same object only take more slots.
       if (own != last) {
         addFamily(row, LocalPairs.NUMBERS.entries(own));
         last = own;

@@ -234,7 +234,7 @@ public final class GroupMembers {
     Route route = nodes == null ? Route.NOWHERE : nodes.route();
     if (nodes != null
         && route.hasJoin()
-        && (rows.isInDocument() || rows.focus().pairs() != null)
+        && (rows.isInDocument() || rows.focus().pairs() != null || LocalJoin.isIn(route))
         && PairedNodes.withoutOverlap(rows, keys, nodes, body) instanceof Value own) {
       return members.withoutOverlap(own);
     }

@@ -5,6 +5,7 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Carried;
+import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Matching;
 import io.spinecut.query.lower.path.Route;
@@ -77,6 +78,10 @@ public final class LocalJoin {
 
   public static Value toOne(Context context, Value value) {
     return value instanceof Value.Nodes nodes ? PairedNodes.asOne(nodes) : value;
+  }
+
+  static boolean isIn(Route route) {
+    return route.anyLink(it -> it instanceof Link.Joined(Hop _));
   }
 
   private <V> Operator<Cells<ByPosition<V>>> ofPartners(
