@@ -38,4 +38,4 @@ All but the pairs are tried only once the usual translation has been refused, so
 - A look-up first checks rows without a match too, and the query runs again if one fails. The new look-ups didn't ask for that second run, so the last member's bad value failed a query that never read it. One of 3,000 random cases showed it.
 - `group by` carried every variable along, even those that nothing uses later, and that alone refused 7% of the random cases.
 
-**Still refused.** A computed range of positions, so a running total in a sorted group. `Ordinals` could total a weight where it now counts.
+A computed range of positions, and so a running total in a sorted group, [came later](running-totals.md).

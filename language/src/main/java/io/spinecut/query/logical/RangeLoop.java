@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parent null unless the positions count among each of these nodes' children, so that the
  *     form holds only if there is at most one
+ * @param key null unless the range is of this value of each item, as in {@code $s[t <= $x/t]}
  * @param item the variable by which the body knows an item
  * @param counter the same for its position
  */
 public record RangeLoop(
     Expr sequence,
     @Nullable Expr parent,
+    @Nullable Expr key,
     List<Bound> bounds,
     String item,
     String counter,
@@ -40,8 +43,16 @@ public record RangeLoop(
           "number data string string-length count sum avg min max abs round floor ceiling to-unix-time"
               .split(" "));
 
-  /** An item's position has to stand in the relation to the limit. */
-  public record Bound(Relation relation, Expr limit) {}
+  /** An item's position or key has to stand in the relation to the limit. */
+  public record Bound(Relation relation, Expr limit) {
+    public boolean isUpper() {
+      return relation == Relation.LESS || relation == Relation.LESS_OR_EQUAL;
+    }
+
+    public boolean isStrict() {
+      return relation == Relation.LESS || relation == Relation.GREATER;
+    }
+  }
 
   /** What the body gives. A path drops a node that it has already, and a loop doesn't. */
   public enum Yield {
@@ -57,37 +68,123 @@ public record RangeLoop(
     ANY
   }
 
-  /** Null unless the expression has this form. */
+  /** Null unless the expression has this form, with a range of positions. */
   public static @Nullable RangeLoop of(Expr expr) {
+    return continuing(expr, RangeLoop::ofPositions);
+  }
+
+  /** The same with a range of values. */
+  public static @Nullable RangeLoop byValue(Expr expr) {
+    return continuing(expr, RangeLoop::ofValues);
+  }
+
+  /** A range that a function finds, and whatever is then made of its items. */
+  private static @Nullable RangeLoop continuing(
+      Expr expr, Function<Expr, @Nullable RangeLoop> start) {
+    if (start.apply(expr) instanceof RangeLoop loop) {
+      return loop;
+    }
     int at = expr.position();
     return switch (expr) {
-      case Expr.Filter(_, Expr base, Expr test) ->
-          onPositions(base, null, test) instanceof RangeLoop loop
-              ? loop
-              : of(base) instanceof RangeLoop loop ? loop.filtered(test) : null;
+      case Expr.Filter(_, Expr base, Expr test)
+          when continuing(base, start) instanceof RangeLoop loop ->
+          loop.filtered(test);
       case Expr.Call(_, String name, List<Expr> given)
-          when name.equals("subsequence") && (given.size() == 2 || given.size() == 3) ->
-          subsequence(at, given);
-      case Expr.Call(_, String name, List<Expr> given)
-          when name.equals("data") && given.size() == 1 ->
-          of(given.getFirst()) instanceof RangeLoop loop
-              ? loop.mapped(new Expr.Call(at, name, List.of(loop.body)))
-              : null;
-      case Expr.Path path when !Exprs.usesPosition(path.right()) ->
-          of(path.left()) instanceof RangeLoop loop ? loop.along(path) : onChildren(path);
-      case Expr.SimpleMap(_, Expr left, Expr right) when !Exprs.usesPosition(right) ->
-          of(left) instanceof RangeLoop loop && !loop.captures(right)
-              ? loop.mapped(new Expr.SimpleMap(at, loop.body, right))
-              : null;
+          when name.equals("data")
+              && given.size() == 1
+              && continuing(given.getFirst(), start) instanceof RangeLoop loop ->
+          loop.mapped(new Expr.Call(at, name, List.of(loop.body)));
+      case Expr.Path path
+          when !Exprs.usesPosition(path.right())
+              && continuing(path.left(), start) instanceof RangeLoop loop ->
+          loop.along(path);
+      case Expr.SimpleMap(_, Expr left, Expr right)
+          when !Exprs.usesPosition(right)
+              && continuing(left, start) instanceof RangeLoop loop
+              && !loop.captures(right) ->
+          loop.mapped(new Expr.SimpleMap(at, loop.body, right));
       case Expr.Flwor flwor
-          when !flwor.clauses().isEmpty()
-              && flwor.clauses().getFirst() instanceof Clause.For first
-              && flwor.clauses().stream().noneMatch(Clause::takesAllTuples) ->
-          first.counter() instanceof String counter
-              ? onCounter(flwor, first, counter)
-              : of(first.source()) instanceof RangeLoop loop ? loop.looped(flwor, first) : null;
+          when firstLoop(flwor) instanceof Clause.For first
+              && first.counter() == null
+              && continuing(first.source(), start) instanceof RangeLoop loop ->
+          loop.looped(flwor, first);
       default -> null;
     };
+  }
+
+  private static Clause.@Nullable For firstLoop(Expr.Flwor flwor) {
+    return !flwor.clauses().isEmpty()
+            && flwor.clauses().getFirst() instanceof Clause.For first
+            && flwor.clauses().stream().noneMatch(Clause::takesAllTuples)
+        ? first
+        : null;
+  }
+
+  private static @Nullable RangeLoop ofPositions(Expr expr) {
+    return switch (expr) {
+      case Expr.Filter(_, Expr base, Expr test) -> onPositions(base, null, test);
+      case Expr.Path path -> onChildren(path);
+      case Expr.Call(int at, String name, List<Expr> given)
+          when name.equals("subsequence") && (given.size() == 2 || given.size() == 3) ->
+          subsequence(at, given);
+      case Expr.Flwor flwor
+          when firstLoop(flwor) instanceof Clause.For first
+              && first.counter() instanceof String counter ->
+          onCounter(flwor, first, counter);
+      default -> null;
+    };
+  }
+
+  /** The bounds are in the last predicates, and all on the key of the first. */
+  private static @Nullable RangeLoop ofValues(Expr expr) {
+    if (!(Exprs.withoutLastPredicate(expr) instanceof Exprs.Filtered(Expr base, Expr test))
+        || !Exprs.isCondition(test)
+        || Exprs.usesPosition(test)) {
+      return null;
+    }
+    RangeLoop earlier = ofValues(base);
+    Expr key = earlier == null ? firstKey(test) : earlier.key;
+    if (key == null) {
+      return null;
+    }
+    String spelling = PlanWriter.key(key);
+    List<Bound> bounds = new ArrayList<>(earlier == null ? List.of() : earlier.bounds);
+    List<Expr> others =
+        takeBounds(
+            test,
+            it -> isKey(it) && PlanWriter.key(it).equals(spelling),
+            RangeLoop::isLimit,
+            bounds);
+    RangeLoop start = earlier == null ? plain(base, null, bounds) : earlier;
+    return new RangeLoop(
+            start.sequence, null, key, List.copyOf(bounds), ITEM, COUNTER, start.body, Yield.ITEM)
+        .filtered(others);
+  }
+
+  /** What the first inequality between an item and some variables has on the item's side. */
+  private static @Nullable Expr firstKey(Expr test) {
+    if (test instanceof Expr.And(_, Expr left, Expr right)) {
+      return firstKey(left) instanceof Expr key ? key : firstKey(right);
+    }
+    if (!(test instanceof Expr.Comparison(_, Relation relation, _, Expr left, Expr right))
+        || converse(relation) == relation) {
+      return null;
+    }
+    Expr key = isKey(left) ? left : right;
+    Expr limit = isKey(left) ? right : left;
+    return isKey(key) && isLimit(limit) ? key : null;
+  }
+
+  private static boolean isLimit(Expr expr) {
+    return !Exprs.usesContextItem(expr)
+        && !FreeVariables.of(expr).isEmpty()
+        && !(expr instanceof Expr.Range);
+  }
+
+  private static boolean isKey(Expr expr) {
+    return Exprs.usesContextItem(expr)
+        && FreeVariables.of(expr).isEmpty()
+        && !Exprs.contains(expr, Expr.LongList.class::isInstance);
   }
 
   /** The variables from outside that the body uses. */
@@ -114,7 +211,15 @@ public record RangeLoop(
   }
 
   private RangeLoop with(Expr other, Yield kind) {
-    return new RangeLoop(sequence, parent, bounds, item, counter, other, kind);
+    return new RangeLoop(sequence, parent, key, bounds, item, counter, other, kind);
+  }
+
+  private @Nullable RangeLoop filtered(List<Expr> tests) {
+    RangeLoop loop = this;
+    for (Expr test : tests) {
+      loop = loop == null ? null : loop.filtered(test);
+    }
+    return loop;
   }
 
   private @Nullable RangeLoop filtered(Expr test) {
@@ -166,7 +271,8 @@ public record RangeLoop(
 
   private static RangeLoop plain(Expr sequence, @Nullable Expr parent, List<Bound> bounds) {
     Expr item = new Expr.Variable(sequence.position(), ITEM);
-    return new RangeLoop(sequence, parent, List.copyOf(bounds), ITEM, COUNTER, item, Yield.ITEM);
+    return new RangeLoop(
+        sequence, parent, null, List.copyOf(bounds), ITEM, COUNTER, item, Yield.ITEM);
   }
 
   private static RangeLoop subsequence(int at, List<Expr> given) {
@@ -199,11 +305,7 @@ public record RangeLoop(
                     && none.isEmpty(),
             it -> !Exprs.usesContextItem(it),
             bounds);
-    RangeLoop loop = bounds.isEmpty() ? null : plain(base, parent, bounds);
-    for (Expr other : others) {
-      loop = loop == null ? null : loop.filtered(other);
-    }
-    return loop;
+    return bounds.isEmpty() ? null : plain(base, parent, bounds).filtered(others);
   }
 
   private static @Nullable RangeLoop onCounter(Expr.Flwor flwor, Clause.For first, String counter) {
@@ -235,6 +337,7 @@ public record RangeLoop(
         ? null
         : new RangeLoop(
             first.source(),
+            null,
             null,
             List.copyOf(bounds),
             first.variable(),

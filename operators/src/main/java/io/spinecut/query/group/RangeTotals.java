@@ -3,20 +3,23 @@ package io.spinecut.query.group;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.tree.memory.Heap;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
-/** Lays items out by class and position, to total ranges of those positions. */
+/** Sorts each class's items by a number, to total ranges of that number. */
 public final class RangeTotals {
-  private static final BigDecimal FARTHEST = BigDecimal.valueOf(Integer.MAX_VALUE);
+  /** How a range ends on one side. */
+  public enum Edge {
+    INCLUDED,
+    EXCLUDED,
+    NONE
+  }
 
   private final GroupTable items;
   private final GroupTable ranges;
   private final int width;
 
-  /** The items by class and position, and where each class starts among them. */
+  /** The items by class and number, and where each class starts among them. */
   private final int[] rows;
 
   private final int[] starts;
@@ -27,41 +30,71 @@ public final class RangeTotals {
   private final int[] tos;
 
   /**
-   * Both tables start with so many keys for the class. An item then has its position, from 1, and a
-   * range its first and last, which are any whole numbers.
+   * Both tables start with so many keys for the class. An item then has its number, and a range its
+   * lower and its upper end.
    */
-  public RangeTotals(GroupTable items, GroupTable ranges, int width) {
+  public RangeTotals(GroupTable items, GroupTable ranges, int width, Edge lower, Edge upper) {
     this.items = items;
     this.ranges = ranges;
     this.width = width;
-    Heap.expect(3L * Integer.BYTES * (items.size() + ranges.size()));
-    GroupTable classes = new GroupTable(width, new int[0]);
-    int[] classOf = classes.add(items.size(), items.allKeys());
-    starts = new int[classes.size() + 1];
-    for (int item = 0; item < items.size(); item++) {
-      starts[classOf[item] + 1] = Math.max(starts[classOf[item] + 1], position(items, width, item));
+    Heap.expect(6L * Long.BYTES * (items.size() + ranges.size()));
+    KeyList all = new KeyList();
+    int[] numbers = append(items, width, all);
+    int[] lows = append(ranges, width, all);
+    int[] highs = append(ranges, width + 1, all);
+    long[] order = SortedClasses.ascending(all, false);
+    var classes = new RowsByClass(items, width);
+    rows = classes.rows();
+    starts = classes.starts();
+    long[] sorted = new long[rows.length];
+    Arrays.setAll(sorted, at -> order[numbers[rows[at]]]);
+    for (int own = 0; own + 1 < starts.length; own++) {
+      RadixSort.sort(sorted, rows, starts[own], starts[own + 1]);
     }
-    for (int at = 1; at < starts.length; at++) {
-      starts[at] = Math.addExact(starts[at], starts[at - 1]);
-    }
-    Heap.expect((long) Integer.BYTES * starts[classes.size()]);
-    rows = new int[starts[classes.size()]];
-    Arrays.fill(rows, GroupTable.ABSENT);
-    for (int item = 0; item < items.size(); item++) {
-      rows[starts[classOf[item]] + position(items, width, item) - 1] = item;
-    }
+    // The sort may have changed its keys.
+    Arrays.setAll(sorted, at -> order[numbers[rows[at]]]);
     Cancellation.poll();
-    int[] sought = classes.find(ranges.size(), ranges.allKeys());
+    int[] sought = classes.of(ranges);
     froms = new int[ranges.size()];
     tos = new int[ranges.size()];
     for (int range = 0; range < froms.length; range++) {
       if (sought[range] != GroupTable.ABSENT) {
         int start = starts[sought[range]];
-        int size = starts[sought[range] + 1] - start;
-        froms[range] = start + Math.clamp(position(ranges, width, range) - 1L, 0, size);
-        tos[range] = start + Math.min(position(ranges, width + 1, range), size);
+        int end = starts[sought[range] + 1];
+        froms[range] =
+            lower == Edge.NONE
+                ? start
+                : firstFrom(
+                    sorted, start, end, order[lows[range]] + (lower == Edge.EXCLUDED ? 1 : 0));
+        tos[range] =
+            upper == Edge.NONE
+                ? end
+                : firstFrom(
+                    sorted, start, end, order[highs[range]] + (upper == Edge.INCLUDED ? 1 : 0));
       }
     }
+  }
+
+  /** Adds a key's values to a list, and returns each row's place in it. */
+  private static int[] append(GroupTable table, int key, KeyList list) {
+    int before = list.size();
+    int[] places = table.allKeys().read(key, list);
+    Arrays.setAll(places, row -> before + places[row]);
+    return places;
+  }
+
+  /** The first place in a sorted slice whose value is at least some, or else its end. */
+  private static int firstFrom(long[] sorted, int from, int to, long least) {
+    int low = from;
+    for (int high = to; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (Long.compareUnsigned(sorted[middle], least) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /** An empty table for the results. Its totals are maxima, since a range may be asked twice. */
@@ -101,19 +134,8 @@ public final class RangeTotals {
     int[] groups = results.add(items.size(), items.allKeys());
     for (int at = 0, open = 0; at < rows.length; at++) {
       open += changes[at];
-      if (rows[at] != GroupTable.ABSENT) {
-        results.totals(0).add(groups[rows[at]], open);
-      }
+      results.totals(0).add(groups[rows[at]], open);
     }
     return results;
-  }
-
-  /** A whole number, or the nearest to it from 0 to the greatest int. */
-  private static int position(GroupTable table, int key, int row) {
-    KeyList values = table.values(key);
-    int id = table.value(key, row);
-    return values.form(id) == KeyList.SHORT_NUMBER
-        ? Math.clamp(values.unscaled(id), 0, Integer.MAX_VALUE)
-        : Objects.requireNonNull(values.number(id)).min(FARTHEST).max(BigDecimal.ZERO).intValue();
   }
 }

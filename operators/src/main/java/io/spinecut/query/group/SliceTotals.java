@@ -21,8 +21,7 @@ interface SliceTotals {
   void write(int from, int to, GroupTotals into, int group);
 
   /**
-   * @param rows the list, with {@link GroupTable#ABSENT} for a gap
-   * @param starts where each class starts in it, and then its length
+   * @param starts where each class starts among the rows, and then its length
    */
   static SliceTotals of(NumberCombiner kind, GroupTotals numbers, int[] rows, int[] starts) {
     if (kind != NumberCombiner.SUM) {
@@ -38,7 +37,7 @@ interface SliceTotals {
     Heap.expect((long) Long.BYTES * rows.length);
     long[] sums = new long[rows.length + 1];
     for (int at = 0; at < rows.length; at++) {
-      sums[at + 1] = sums[at] + (has(numbers, rows[at]) ? numbers.narrow(rows[at]) : 0);
+      sums[at + 1] = sums[at] + (numbers.has(rows[at]) ? numbers.narrow(rows[at]) : 0);
       if (Math.abs(sums[at + 1]) >= Narrow.LIMIT / 2) {
         return null;
       }
@@ -51,14 +50,10 @@ interface SliceTotals {
     sums[0] = BigDecimal.ZERO;
     for (int at = 0; at < rows.length; at++) {
       sums[at + 1] =
-          has(numbers, rows[at]) ? sums[at].add(requireNonNull(numbers.get(rows[at]))) : sums[at];
+          numbers.has(rows[at]) ? sums[at].add(requireNonNull(numbers.get(rows[at]))) : sums[at];
       Heap.expect(NumberMath.footprint(sums[at + 1]));
     }
     return (from, to, into, group) -> into.add(group, sums[to].subtract(sums[from]));
-  }
-
-  private static boolean has(GroupTotals numbers, int row) {
-    return row != GroupTable.ABSENT && numbers.has(row);
   }
 
   /** Each of its arrays holds the row with the best number of some slice, or none. */
@@ -76,7 +71,7 @@ interface SliceTotals {
       this.sign = sign;
       this.numbers = numbers;
       leaves = new int[rows.length];
-      Arrays.setAll(leaves, at -> has(numbers, rows[at]) ? rows[at] : GroupTable.ABSENT);
+      Arrays.setAll(leaves, at -> numbers.has(rows[at]) ? rows[at] : GroupTable.ABSENT);
       Arrays.stream(starts).forEach(isStart::set);
       sinceStart = new int[rows.length];
       untilEnd = new int[rows.length];

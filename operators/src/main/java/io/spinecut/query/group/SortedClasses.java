@@ -39,20 +39,9 @@ public final class SortedClasses {
     this.width = width;
     this.directions = order.directions();
     this.sortKeys = new long[directions.size()][];
-    GroupTable classes = new GroupTable(width, new int[0]);
-    int[] classOf = classes.add(table.size(), table.allKeys());
-    starts = new int[classes.size() + 1];
-    for (int row = 0; row < table.size(); row++) {
-      starts[classOf[row] + 1]++;
-    }
-    for (int at = 1; at < starts.length; at++) {
-      starts[at] += starts[at - 1];
-    }
-    rows = new int[table.size()];
-    int[] next = starts.clone();
-    for (int row = 0; row < rows.length; row++) {
-      rows[next[classOf[row]]++] = row;
-    }
+    var classes = new RowsByClass(table, width);
+    rows = classes.rows();
+    starts = classes.starts();
     long[] room = new long[rows.length];
     for (int at = 0; at + 1 < starts.length; at++) {
       sort(starts[at], starts[at + 1], 0, room);
@@ -84,8 +73,7 @@ public final class SortedClasses {
     }
     Cancellation.poll();
     Heap.expect(2L * Long.BYTES * rows.length);
-    long[] byValue = atOneScale(table.values(width + key));
-    byValue = byValue != null ? byValue : ranks(table.values(width + key), directions.get(key));
+    long[] byValue = ascending(table.values(width + key), directions.get(key).emptyGreatest());
     long flip = directions.get(key).descending() ? -1 : 0;
     long[] byRow = new long[rows.length];
     for (int row = 0; row < byRow.length; row++) {
@@ -93,6 +81,11 @@ public final class SortedClasses {
     }
     sortKeys[key] = byRow;
     return byRow;
+  }
+
+  /** For each value of a list, an unsigned number that sorts as it does, and isn't the greatest. */
+  static long[] ascending(KeyList values, boolean emptyGreatest) {
+    return atOneScale(values) instanceof long[] scaled ? scaled : ranks(values, emptyGreatest);
   }
 
   /** Short numbers as distances from the least. Null for any other values, or if those are long. */
@@ -123,15 +116,14 @@ public final class SortedClasses {
   }
 
   /** Each value's ascending rank, though a list may have one several times. */
-  private static long[] ranks(KeyList values, Ordering.Direction direction) {
+  private static long[] ranks(KeyList values, boolean emptyGreatest) {
     KeyIndex distinct = new KeyIndex();
     int[] ids = distinct.number(values, true);
     int[] ascending = KeyOrder.sorted(distinct.values());
     int[] rankOf = new int[ascending.length];
     for (int at = 0; at < ascending.length; at++) {
       // The empty sequence and NaN are the least values.
-      boolean turns =
-          at < 2 && direction.emptyGreatest() && isVoid(distinct.values(), ascending[at]);
+      boolean turns = at < 2 && emptyGreatest && isVoid(distinct.values(), ascending[at]);
       rankOf[ascending[at]] = turns ? ascending.length + 1 - at : at;
     }
     long[] ranks = new long[values.size()];

@@ -1,6 +1,5 @@
 package io.spinecut.query.lower;
 
-import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
@@ -11,6 +10,7 @@ import io.spinecut.query.lower.function.Library;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.PositionRange;
+import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Atom.Truth;
 import io.spinecut.query.lower.value.Context;
@@ -52,30 +52,44 @@ final class RangeAggregates {
 
   /** The value of a call, given its translation as any other. */
   static Value call(Translator translator, Context context, Expr.Call call, Supplier<Value> usual) {
-    if (call.arguments().size() != 1
-        || !(RangeLoop.AGGREGATES.contains(call.name()) || call.name().equals("head"))
-        || !(RangeLoop.of(call.arguments().getFirst()) instanceof RangeLoop loop)) {
+    if (call.arguments().size() != 1) {
       return usual.get();
     }
-    var ranges = new RangeAggregates(translator, context, loop);
-    return ranges.orElse(
-        () ->
-            call.name().equals("head")
-                ? ranges.pick(PositionRange.FIRST)
-                : ranges.total(call.name()),
-        usual);
+    Expr items = call.arguments().getFirst();
+    if (call.name().equals("head")) {
+      return translate(translator, context, items, it -> it.pick(PositionRange.FIRST), usual);
+    }
+    return RangeLoop.AGGREGATES.contains(call.name())
+        ? translate(translator, context, items, it -> it.total(call.name()), usual)
+        : usual.get();
   }
 
   /** The same for a filter. */
   static Value filter(
       Translator translator, Context context, Expr.Filter filter, Supplier<Value> usual) {
-    if (!(PositionRange.of(filter.predicate()) instanceof PositionRange one
-        && one.isSingle()
-        && RangeLoop.of(filter.base()) instanceof RangeLoop loop)) {
-      return usual.get();
+    return PositionRange.of(filter.predicate()) instanceof PositionRange one && one.isSingle()
+        ? translate(translator, context, filter.base(), it -> it.pick(one), usual)
+        : usual.get();
+  }
+
+  private static Value translate(
+      Translator translator,
+      Context context,
+      Expr items,
+      Function<RangeAggregates, @Nullable Value> use,
+      Supplier<Value> usual) {
+    if (RangeLoop.of(items) instanceof RangeLoop loop) {
+      var ranges = new RangeAggregates(translator, context, loop);
+      return ranges.orElse(() -> use.apply(ranges), usual);
     }
-    var ranges = new RangeAggregates(translator, context, loop);
-    return ranges.orElse(() -> ranges.pick(one), usual);
+    return context
+        .compilation()
+        .orElse(
+            usual,
+            () ->
+                RangeLoop.byValue(items) instanceof RangeLoop loop
+                    ? use.apply(new RangeAggregates(translator, context, loop))
+                    : null);
   }
 
   /** Throws if an expression is a range that moves with the row in hand, once all else failed. */
@@ -141,6 +155,7 @@ final class RangeAggregates {
               Value value =
                   translator.translate(rows, new Expr.Call(at, own, List.of(loop.body())));
               yield Singles.single(rows, value).here() instanceof Numeric number
+                      && (number.unit() == Atom.Unit.NUMBER || !counts)
                   ? ofNumbers(function, ranges, rows, number)
                   : Sequences.exists(rows, value).isNone() ? NOTHING : null;
             }
@@ -175,11 +190,12 @@ final class RangeAggregates {
   }
 
   /**
-   * The item at one place from either end of a range. Only the ends of a filtered one are known.
+   * The item at one place from either end of a range. Of a filtered one, or one of values, only the
+   * ends are known.
    */
   private @Nullable Value pick(PositionRange place) {
     if (loop.gives() != Yield.ITEM
-        || (place.low() > 1 && !(loop.body() instanceof Expr.Variable))) {
+        || (place.low() > 1 && (loop.key() != null || !(loop.body() instanceof Expr.Variable)))) {
       return null;
     }
     return withRanges(
@@ -194,16 +210,11 @@ final class RangeAggregates {
                           new Share(
                               place.fromEnd() ? NumberCombiner.MAX : NumberCombiner.MIN, own)))
                   .getFirst();
+          if (place.low() == 1) {
+            return ranges.item().at(owner, context, end);
+          }
           Amounts position = end.plus(Amounts.of((place.low() - 1L) * (place.fromEnd() ? -1 : 1)));
-          Mask isInside =
-              position
-                  .compare(
-                      Relation.GREATER_OR_EQUAL, ranges.first().position(ranges.item().position()))
-                  .and(
-                      position.compare(
-                          Relation.LESS_OR_EQUAL,
-                          ranges.last().position(ranges.item().position())));
-          return ranges.item().at(owner, context, position.where(isInside));
+          return ranges.item().at(owner, context, position.where(ranges.holds(position)));
         });
   }
 
@@ -232,11 +243,20 @@ final class RangeAggregates {
     }
     OuterSequence.Item item = items.getFirst();
     boolean isPath = loop.gives() == Yield.OWN_NODES || loop.gives() == Yield.OF_OWN_NODES;
-    var ends = new RangeEnds(translator, context, item.position());
     return (!counts || !isPath || item.isEachNodeOnce())
-            && ends.of(loop.bounds(), false) instanceof Ordinal.End first
+            && extent(item) instanceof ItemRanges.Extent extent
+        ? body.apply(new ItemRanges(context, owner, item, extent))
+        : null;
+  }
+
+  private ItemRanges.@Nullable Extent extent(OuterSequence.Item item) {
+    if (loop.key() instanceof Expr key) {
+      return new RangeKeys(translator, context, owner, item, key).extent(loop.bounds());
+    }
+    var ends = new RangeEnds(translator, context, item.position());
+    return ends.of(loop.bounds(), false) instanceof Ordinal.End first
             && ends.of(loop.bounds(), true) instanceof Ordinal.End last
-        ? body.apply(new ItemRanges(context, owner, item, first, last))
+        ? new ItemRanges.Positions(first, last)
         : null;
   }
 
@@ -250,10 +270,10 @@ final class RangeAggregates {
   }
 
   private Context bound(ItemRanges ranges) {
-    return ranges
-        .itemRows()
-        .with(loop.item(), ranges.item().value())
-        .withOfRows(loop.counter(), Numeric.of(ranges.item().position()));
+    Context rows = ranges.itemRows().with(loop.item(), ranges.item().value());
+    return loop.key() != null
+        ? rows
+        : rows.withOfRows(loop.counter(), Numeric.of(ranges.item().position()));
   }
 
   private Mask gives(Context rows) {

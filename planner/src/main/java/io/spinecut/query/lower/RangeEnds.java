@@ -4,6 +4,7 @@ import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.RangeLoop;
 import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.ItemTypes;
@@ -33,9 +34,7 @@ record RangeEnds(Translator translator, Context context, Amounts own) {
   @Nullable End of(List<RangeLoop.Bound> bounds, boolean isLast) {
     End end = null;
     for (RangeLoop.Bound bound : bounds) {
-      boolean isUpper =
-          bound.relation() == Expr.Relation.LESS || bound.relation() == Expr.Relation.LESS_OR_EQUAL;
-      if (isUpper != isLast) {
+      if (bound.isUpper() != isLast) {
         continue;
       }
       if (!(nearest(bound) instanceof End next)) {
@@ -73,8 +72,12 @@ record RangeEnds(Translator translator, Context context, Amounts own) {
 
   private @Nullable Amounts number(Expr expr) {
     Value value = translator.translate(context, expr);
-    return Singles.isAtMostOne(value) && ItemTypes.isAtoms(value) && !ItemTypes.hasUntyped(value)
-        ? Atoms.operand(context, Singles.single(context, value)).amounts()
+    return Singles.isAtMostOne(value)
+            && ItemTypes.isAtoms(value)
+            && !ItemTypes.hasUntyped(value)
+            && Atoms.operand(context, Singles.single(context, value)) instanceof Atom.Numeric number
+            && number.unit() == Atom.Unit.NUMBER
+        ? number.amounts()
         : null;
   }
 

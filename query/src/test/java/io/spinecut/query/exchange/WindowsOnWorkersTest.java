@@ -52,6 +52,7 @@ class WindowsOnWorkersTest {
             + "for tumbling window $w in $s start $x previous $p when not($x/@t - $p/@t < 40)"
             + " return count($w) * max($w/@n)",
         "for $x in /r/x order by number($x/@n) descending count $c return $c * $x/@t",
+        GROUPS + "for $x in $s return sum($s[@t > $x/@t - 99][@t <= number($x/@t)]/@n)",
         // Many ranges of few items, few ranges of many, and an item that fails outside them all.
         "let $s := /r/x[@t < 9] for $x in /r/x return sum($s[position() <= $x/@k mod 9]/@n)",
         "let $s := /r/x for $x in /r/x[@t < 9] return sum($s[position() <= $x/@k + 0]/@n)",

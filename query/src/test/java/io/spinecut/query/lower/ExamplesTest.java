@@ -71,6 +71,7 @@ class ExamplesTest {
         "reference/queries.md",
         "guide/cookbook.md",
         "reference/departures.md",
+        "reference/windows.md",
         "reference/dates.md"
       })
   void theDocsAreRight(String page) throws IOException {

@@ -37,6 +37,8 @@ record Limits(String query, TreeNode document) {
       case "TOO_MANY_DIGITS" -> peaks().digits() > MAX_DIGITS;
       case "TOO_MANY_ITEMS" -> hasManyItems(failure.message());
       case "RESULT_TOO_LARGE" -> peaks().joined() > MAX_JOINED;
+      // Other refusals come before a query runs.
+      case "NOT_LINEAR" -> failure.message().startsWith("a range of values takes one number");
       // The evaluator raises those that name a node too.
       case "MISLEADING_PATH" ->
           !failure.message().contains(" in the document)")

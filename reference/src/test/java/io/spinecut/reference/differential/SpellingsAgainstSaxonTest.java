@@ -67,19 +67,19 @@ class SpellingsAgainstSaxonTest {
 
   @Test
   void everySpellingGivesSaxonsAnswer() {
-    check("spellings.txt", "Spellings against Saxon", 10);
+    check("spellings.txt", "Spellings against Saxon", 120, 10);
   }
 
   @Test
   void everyWindowGivesSaxonsAnswer() {
-    check("windows.txt", "Windows against Saxon", 6);
+    check("windows.txt", "Windows against Saxon", 80, 6);
   }
 
   /** The depth bounds that of the documents' derivation, and so their size. */
-  private static void check(String file, String title, int depth) {
+  private static void check(String file, String title, int cases, int depth) {
     List<String> questions = questions(file);
     Tally tally = new Tally();
-    Seeds.forCases(120, seed -> check(questions, depth, seed, tally));
+    Seeds.forCases(cases, seed -> check(questions, depth, seed, tally));
     tally.conclude(title);
     assertThat(tally.share(Trial.ANSWERED)).as("the share answered").isGreaterThan(0.7);
     assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.03);

@@ -68,6 +68,20 @@ public record OuterSequence(Context owner, Value items) {
     return new OuterSequence(owner, items);
   }
 
+  /**
+   * Some rows inside an owner, which can fail only if it has live ones among some others too. Like
+   * a join, it first {@linkplain Compilation#hopes hopes} that none does.
+   */
+  public static Context liveIfMet(Context owner, Context rows, Context others) {
+    if (rows.compilation().choosesToHope()) {
+      return rows;
+    }
+    return rows.liveOnly(
+        owner.focus().isSingle()
+            ? others.live().any()
+            : keyed(owner, rows).meeting(keyed(owner, others.ifAsked())));
+  }
+
   /** Whether the rows in hand share an owner's several items, each of which has no other owner. */
   public static boolean takesPairs(Context context, Context owner, Value items) {
     if (items instanceof Value.Arranged arranged) {

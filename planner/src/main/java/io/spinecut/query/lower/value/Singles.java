@@ -43,7 +43,7 @@ public final class Singles {
   }
 
   /** The rows on which a sequence has two items or more. */
-  static Mask several(Context context, Value value) {
+  public static Mask several(Context context, Value value) {
     if (isAtMostOne(value)) {
       return Mask.NONE;
     }

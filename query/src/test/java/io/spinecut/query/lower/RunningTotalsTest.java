@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the comparison with Saxon can't see: size, exact numbers, errors and refusals. */
-class WindowsTest {
+class RunningTotalsTest {
   private static final String LOOP =
       "let $s := (for $p in //p order by number($p/@t) return $p) for $x at $i in $s return ";
 
