@@ -18,7 +18,7 @@ import java.util.Map;
 
 /**
  * SHA-256 hashes that are the same for items that are {@code deep-equal}. That of a subtree is made
- * from those of its children, in one pass over what {@code serialize} writes and without recursion.
+ * from its leaves and the hashes of its other children, in one pass over what {@code serialize} writes and without recursion.
  * It is also tried on rows that aren't wanted, whose text is empty.
  */
 final class Fingerprints {
@@ -132,6 +132,14 @@ final class Fingerprints {
     }
   }
 
+  /** Inside a subtree it needs no hash of its own. No hash starts with a space. */
+  private void addLeaf(String kind, String value) {
+    add(
+        open.size() == 1
+            ? ofLeaf(kind, "", value)
+            : " " + kind + delimited(kind.equals(NUMBER) ? canonical(value) : value));
+  }
+
   private void close() {
     Open closed = open.pop();
     closed.declared.forEach(prefix -> uris(prefix).pop());
@@ -158,15 +166,16 @@ final class Fingerprints {
         if (text.startsWith(":", at + 1)) {
           open.getFirst().name = string;
         } else {
-          add(ofLeaf(STRING, "", string));
+          addLeaf(STRING, string);
         }
       }
       default -> {
         String word = until(",]}");
-        add(
-            word.equals("null")
-                ? ofLeaf(NULL, "", "")
-                : ofLeaf(first == 't' || first == 'f' ? BOOLEAN : NUMBER, "", word));
+        if (word.equals("null")) {
+          addLeaf(NULL, "");
+        } else {
+          addLeaf(first == 't' || first == 'f' ? BOOLEAN : NUMBER, word);
+        }
         return;
       }
     }
@@ -195,7 +204,7 @@ final class Fingerprints {
   /** Equal texts are always escaped alike, so they are hashed as they are written. */
   private void readXml() {
     if (text.charAt(at) != '<') {
-      add(hash("text", "", until("<")));
+      addLeaf("text", until("<"));
     } else if (text.startsWith("<!--", at)) {
       skipPast("-->", 4);
     } else if (text.startsWith("<?", at)) {
