@@ -1,7 +1,6 @@
 package io.spinecut.query.physical;
 
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -14,7 +13,7 @@ public final class Provenance {
 
   private static final ScopedValue<Provenance> CURRENT = ScopedValue.newInstance();
 
-  private final Map<Operator<?>, Integer> positions = new IdentityHashMap<>();
+  private final IdentityHashMap<Operator<?>, Integer> positions = new IdentityHashMap<>();
   private int position = NOWHERE;
 
   /** Runs a planner on this thread, and notes the operators that it makes. */

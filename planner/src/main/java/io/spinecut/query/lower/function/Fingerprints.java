@@ -18,8 +18,8 @@ import java.util.Map;
 
 /**
  * SHA-256 hashes that are the same for items that are {@code deep-equal}. That of a subtree is made
- * from its leaves and the hashes of its other children, in one pass over what {@code serialize} writes and without recursion.
- * It is also tried on rows that aren't wanted, whose text is empty.
+ * from its leaves and the hashes of its other children, in one pass over what {@code serialize}
+ * writes and without recursion. It is also tried on rows that aren't wanted, whose text is empty.
  */
 final class Fingerprints {
   static final String NUMBER = "number";
