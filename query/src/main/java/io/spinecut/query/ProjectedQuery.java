@@ -1,5 +1,7 @@
 package io.spinecut.query;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.SuperstepExecutor;
@@ -13,14 +15,28 @@ import java.util.function.Supplier;
 
 /** A query on a version, rewritten for its projection. Hints and column types are the version's. */
 public final class ProjectedQuery {
+  /**
+   * It reads only the version's names, and fails if the query would be refused for those.
+   *
+   * @param identity is equal for checks that have the same outcome on one version
+   */
+  public record NameCheck(Query query, List<Object> identity) {}
+
   private final Query rewritten;
+  private final @Nullable NameCheck nameCheck;
   private final List<String> hints;
   private final Supplier<List<ColumnSurvey>> columnTypes;
 
-  ProjectedQuery(Query rewritten, List<String> hints, Supplier<List<ColumnSurvey>> columnTypes) {
+  ProjectedQuery(Query rewritten, List<String> hints, Supplier<List<ColumnSurvey>> columnTypes, @Nullable NameCheck nameCheck) {
+    this.nameCheck = nameCheck;
     this.rewritten = rewritten;
     this.hints = hints;
     this.columnTypes = columnTypes;
+  }
+
+  /** What has to pass on the version before this is run. */
+  public Optional<NameCheck> nameCheck() {
+    return Optional.ofNullable(nameCheck);
   }
 
   /** No error of this is for a user. Only a run on the version itself can name the right node. */

@@ -336,8 +336,7 @@ public final class Query {
   }
 
   /**
-   * The query as it runs on a projection of a version. It is empty unless that can answer it, and
-   * planning alone shows that the version's names give no reason to refuse it.
+   * The query as it runs on a projection of a version, if that can answer it.
    */
   public Optional<ProjectedQuery> on(Projection projection, Layout version) {
     if (isDeep || namesDocuments() || !inquiries.isEmpty()) {
@@ -345,20 +344,35 @@ public final class Query {
     }
     try {
       return ProjectionRewrite.apply(written, projection)
-          .filter(_ -> misreadings(PLANNER.advise(form, version), version).isEmpty())
           .map(program -> new Query(source, program))
           .filter(other -> Objects.equals(other.accepted.columns(), accepted.columns()))
           .map(other ->
               new ProjectedQuery(
                   other,
                   prepare(version, Page.FIRST, Scrutiny.NONE, false, false).hints,
-                  () -> columnTypes(version)));
+                  () -> columnTypes(version),
+                  nameCheck(version)));
     } catch (SpinecutException e) {
       if (e.kind() != SpinecutException.Kind.INVALID) {
         throw e;
       }
       return Optional.empty();
     }
+  }
+
+  /** Null if planning alone shows that the version's names give no reason to refuse it. */
+  private ProjectedQuery.@Nullable NameCheck nameCheck(Layout version) {
+    List<Misreading> possible = misreadings(PLANNER.advise(form, version), version);
+    if (possible.isEmpty()) {
+      return null;
+    }
+    var any = new Query(source, Parser.parse("count(/*)"));
+    List<List<String>> names =
+        possible.stream()
+            .map(it -> it.tests().stream().map(test -> String.valueOf(test.name())).toList())
+            .toList();
+    return new ProjectedQuery.NameCheck(
+        new Query(any, any.sets, null, possible), List.of(form.bytes(), names));
   }
 
   /**

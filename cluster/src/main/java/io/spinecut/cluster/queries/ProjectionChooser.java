@@ -1,5 +1,6 @@
 package io.spinecut.cluster.queries;
 
+import java.util.function.Function;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.cluster.catalog.Catalog;
@@ -55,6 +56,10 @@ public final class ProjectionChooser {
   private final LongAdder fallbacks = new LongAdder();
   private final Cache<String, Projection> described =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(1_000).build();
+
+  /** The checks of names that have passed, each with its build's upload. */
+  private final Cache<List<Object>, Boolean> checked =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(10_000).build();
 
   /** By the builds' uploads. */
   private final Cache<String, Boolean> faulty =
@@ -140,6 +145,17 @@ public final class ProjectionChooser {
               .stream();
         })
         .findFirst();
+  }
+
+  /** Throws if the source has names for which the query is refused. */
+  void checkNames(Choice choice, Function<Query, Query.Result> onSource) {
+    if (choice.query.nameCheck().orElse(null) instanceof ProjectedQuery.NameCheck check) {
+      List<Object> key = List.of(choice.build.getUploadId(), check.identity());
+      if (checked.getIfPresent(key) == null) {
+        var _ = onSource.apply(check.query());
+        checked.put(key, true);
+      }
+    }
   }
 
   boolean isBest(Choice choice, Query query, Version version) {

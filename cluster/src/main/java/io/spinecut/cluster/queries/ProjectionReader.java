@@ -66,6 +66,7 @@ final class ProjectionReader {
     }
     try {
       if (opened == null) {
+        chooser.checkNames(chosen, check -> opener.apply(version).run(check, Page.FIRST, pin));
         opened = opener.apply(chosen.build());
         chooser.noteUse(chosen);
       }

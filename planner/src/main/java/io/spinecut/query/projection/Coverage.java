@@ -67,6 +67,7 @@ final class Coverage {
    *
    * @param columns what its rows or parts have
    * @param ofSeveralRows whether it can have items from more than one row
+   * @param isInOrder whether those are in the order that they have in the source
    * @param part whose rows its items are, if they are rows
    * @param place where in a row they lie, if a path of names leads there
    */
@@ -74,31 +75,36 @@ final class Coverage {
       Items items,
       List<Column> columns,
       boolean ofSeveralRows,
+      boolean isInOrder,
       @Nullable Part part,
       ColumnUses.@Nullable Place place) {
     static final Shape DOCUMENT = new Shape(Items.DOCUMENT, List.of(), null);
     static final Shape VALUES = new Shape(Items.VALUES, List.of(), null);
 
     Shape(Items items, List<Column> columns, ColumnUses.@Nullable Place place) {
-      this(items, columns, false, null, place);
+      this(items, columns, false, true, null, place);
     }
 
     static Shape rowsOf(Part part, List<Column> columns, ColumnUses uses) {
       return part.side().isScalar()
-          ? new Shape(Items.COPIES, columns, true, part, uses.row())
-          : new Shape(Items.ROWS, columns, true, part, uses.row());
+          ? new Shape(Items.COPIES, columns, true, false, part, uses.row())
+          : new Shape(Items.ROWS, columns, true, false, part, uses.row());
     }
 
     Shape one() {
-      return new Shape(items, columns, false, part, place);
+      return new Shape(items, columns, false, true, part, place);
     }
 
     Shape several() {
-      return new Shape(items, columns, true, part, place);
+      return new Shape(items, columns, true, false, part, place);
+    }
+
+    Shape severalInOrder() {
+      return new Shape(items, columns, true, true, part, place);
     }
 
     Shape from(Shape start) {
-      return start.ofSeveralRows ? several() : this;
+      return !start.ofSeveralRows ? this : start.isInOrder && isInOrder ? severalInOrder() : several();
     }
   }
 
@@ -193,7 +199,7 @@ final class Coverage {
             .filter(it -> !isScalar || Ancestry.isReserved(it.name()) == readsReach)
             .toList();
     boolean isOwnValue = isScalar && !readsReach;
-    Shape row = new Shape(isOwnValue ? Items.COPIES : Items.ROWS, columns, false, part, uses.row());
+    Shape row = new Shape(isOwnValue ? Items.COPIES : Items.ROWS, columns, false, true, part, uses.row());
     try {
       var _ = coverage.values(key.expr(), new Scope(row, Map.of()));
       require(isOwnValue || !coverage.used.isEmpty());
@@ -235,14 +241,14 @@ final class Coverage {
   /** An expression whose items are shown, in their order. */
   Shape shown(Expr expr, Scope scope) {
     Shape shape = of(expr, scope);
-    require(shape.items == Items.VALUES && !shape.ofSeveralRows);
+    require(shape.items == Items.VALUES && shape.isInOrder);
     return shape;
   }
 
   /** A row's member shows its value. One that shows as a node makes the query fail afterwards. */
   private void cell(Expr expr, Scope scope) {
     Shape shape = whole(of(expr, scope));
-    require(!shape.ofSeveralRows && shape.part == null);
+    require(shape.isInOrder && shape.part == null);
   }
 
   /** One whose items' values are taken. */
@@ -268,6 +274,9 @@ final class Coverage {
   }
 
   Shape of(Expr expr, Scope scope) {
+    if (!scope.isOutermost && isOfWholeDocument(expr)) {
+      return of(expr, new Scope(Shape.DOCUMENT, Map.of()));
+    }
     if (reader.read(expr, scope) instanceof Shape read) {
       return read;
     }
@@ -297,7 +306,7 @@ final class Coverage {
       case Expr.SimpleMap(_, Expr left, Expr right) -> onward(of(left, scope), right, scope);
       case Expr.Filter(_, Expr base, Expr predicate) -> {
         Shape items = of(base, scope);
-        require(!items.ofSeveralRows || isCondition(predicate));
+        require(items.isInOrder || isCondition(predicate));
         condition(predicate, scope.at(items));
         yield items;
       }
@@ -330,6 +339,15 @@ final class Coverage {
       case Expr.Call call -> call(call, scope);
       default -> throw new NotCovered();
     };
+  }
+
+  /** Whether it is a total that is the same wherever it stands, and so is computed once. */
+  private static boolean isOfWholeDocument(Expr expr) {
+    return expr instanceof Expr.Call(_, String name, List<Expr> arguments)
+        && (name.equals("count") || AGGREGATES.contains(name))
+        && arguments.size() == 1
+        && Relations.startsAtRoot(arguments.getFirst())
+        && Exprs.variables(expr).isEmpty();
   }
 
   /** A path has a node once, however many rows lead to it. */
@@ -381,7 +399,7 @@ final class Coverage {
   }
 
   private Shape onward(Shape start, Expr right, Scope scope) {
-    require(!start.ofSeveralRows || !Exprs.usesPosition(right));
+    require(start.isInOrder || !Exprs.usesPosition(right));
     return of(right, scope.at(start)).from(start);
   }
 
@@ -450,7 +468,7 @@ final class Coverage {
     }
     Shape items = of(result, scope);
     // A new shape, since what is known of one by its identity holds only inside the clauses.
-    return loopsOverRows || items.ofSeveralRows ? items.several() : items.one();
+    return loopsOverRows ? items.several() : items.one().from(items);
   }
 
   /** The loop's nodes become those of several rows, and so do the values of a loop over rows. */
@@ -474,8 +492,9 @@ final class Coverage {
       case "not", "boolean" -> arguments.forEach(it -> condition(it, scope));
       case "count", "exists", "empty" -> arguments.forEach(it -> counted(it, scope));
       case String _ when AGGREGATES.contains(name) -> {
-        arguments.forEach(it -> values(it, scope));
-        require(!name.matches("min|max") || arguments.stream().noneMatch(this::mayBeTime));
+        for (Expr it : arguments) {
+          require(values(it, scope).isInOrder || !name.matches("min|max") || !mayBeTime(it));
+        }
       }
       case String _ when OF_VALUES.contains(name) -> {
         List<Expr> read =
@@ -485,7 +504,7 @@ final class Coverage {
       case String _ when OF_SEQUENCES.contains(name) && !arguments.isEmpty() -> {
         Shape first = whole(of(arguments.getFirst(), scope));
         boolean givesValues = name.matches("data|distinct-values|tokenize|string-join");
-        require(!first.ofSeveralRows || name.equals("data"));
+        require(first.isInOrder || name.equals("data"));
         arguments.stream().skip(1).forEach(it -> values(it, scope));
         return givesValues ? Shape.VALUES.from(first) : first;
       }

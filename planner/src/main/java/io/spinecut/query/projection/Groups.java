@@ -66,7 +66,9 @@ final class Groups {
     }
     rewrite.check(aggregate.keys().scan().filters(), part, outer);
     List<Clause> counts = counts(DistinctCount.allIn(flwor, aggregate), part, outer);
-    Shape rows = rewrite.rowsOf(part);
+    // A group has its rows in document order, and so their members unless rows lie in rows.
+    boolean isInOrder = part.side().isFlat() && part.side().counted() == null;
+    Shape rows = isInOrder ? rewrite.rowsOf(part).severalInOrder() : rewrite.rowsOf(part);
     Scope scope = outer.inLoop();
     Shape key =
         aggregate.variables().size() == 1

@@ -32,7 +32,11 @@ final class Inlining {
   }
 
   static Expr bodyOf(Program program) {
-    return new Inlining(program).inlined(program.body());
+    return asUsual(new Inlining(program).inlined(program.body()));
+  }
+
+  private static Expr asUsual(Expr expr) {
+    return GroupSpellings.usual(Exprs.map(expr, Inlining::asUsual));
   }
 
   private Expr inlined(Expr written) {
