@@ -141,6 +141,24 @@ class ClusterProjectionsTest {
   }
 
   @Test
+  void soAreDistinctValuesWithinGroupsThoughAnArrayInAnArrayLeavesNamesInDoubt() {
+    String record = "{\"user\":\"u%d\",\"at\":[[1,2]],\"tags\":[\"t%d\",\"t%d\"]}";
+    store("tagged", "jsonl", lines(60_000, at -> record.formatted(at % 3, at % 9_973, at % 7)));
+    String id =
+        add("tagged", "/json/_[.], /json/_/tags/_", "user, [../../user, distinct-values(.)]")
+            .path("id")
+            .asText();
+    String query =
+        """
+        for $r in /json/_ group by $u := $r/user
+        return [$u, count($r), count(distinct-values($r/tags/_))]\
+        """;
+    assertThat(readBy("tagged", query)).containsExactly(id);
+    JsonNode counted = ask("", Map.of("document", "tagged", "query", query)).expect(200);
+    assertThat(counted.at("/stats/timeline/0/tasks").asInt()).isGreaterThan(1);
+  }
+
+  @Test
   void soAreThoseOfAChainInXml() {
     int depth = 50_000;
     String opens = lines(depth, at -> "<post by='a%d'><n>%d</n>".formatted(at % 777, at));
