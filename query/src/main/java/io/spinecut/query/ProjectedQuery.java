@@ -1,7 +1,5 @@
 package io.spinecut.query;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.SuperstepExecutor;
@@ -11,7 +9,9 @@ import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A query on a version, rewritten for its projection. Hints and column types are the version's. */
 public final class ProjectedQuery {
@@ -27,7 +27,11 @@ public final class ProjectedQuery {
   private final List<String> hints;
   private final Supplier<List<ColumnSurvey>> columnTypes;
 
-  ProjectedQuery(Query rewritten, List<String> hints, Supplier<List<ColumnSurvey>> columnTypes, @Nullable NameCheck nameCheck) {
+  ProjectedQuery(
+      Query rewritten,
+      List<String> hints,
+      Supplier<List<ColumnSurvey>> columnTypes,
+      @Nullable NameCheck nameCheck) {
     this.nameCheck = nameCheck;
     this.rewritten = rewritten;
     this.hints = hints;

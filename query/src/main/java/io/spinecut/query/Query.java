@@ -335,9 +335,7 @@ public final class Query {
     return DeepStack.run(isDeep, () -> ColumnTypes.of(written, layout.profile()));
   }
 
-  /**
-   * The query as it runs on a projection of a version, if that can answer it.
-   */
+  /** The query as it runs on a projection of a version, if that can answer it. */
   public Optional<ProjectedQuery> on(Projection projection, Layout version) {
     if (isDeep || namesDocuments() || !inquiries.isEmpty()) {
       return Optional.empty();

@@ -7,11 +7,16 @@ import java.util.List;
 
 /** Runs every task on the calling thread, in order, so that a run can be timed or replayed. */
 public final class SerialExecutor implements SuperstepExecutor {
-  private final TaskRunner runner = new TaskRunner();
+  private final TaskRunner runner;
   private final List<? extends Chunk> chunks;
 
   public SerialExecutor(List<? extends Chunk> chunks) {
+    this(chunks, new TaskRunner());
+  }
+
+  public SerialExecutor(List<? extends Chunk> chunks, TaskRunner runner) {
     this.chunks = chunks;
+    this.runner = runner;
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 
 /** All of a document's readers can list its projections, so a key must not show a user's values. */
 final class KeyLiterals {
-  private static final Pattern SEPARATOR = Pattern.compile("[\\p{Punct} T]{0,3}");
+  private static final Pattern SEPARATOR = Pattern.compile("(\\\\[sW]|[\\p{Punct} T]){0,5}");
   private static final Pattern DATE_PICTURE = Pattern.compile("(\\[[YMDHmsW][01]*\\]|[-/:T ])+");
   private static final BigDecimal SECONDS_A_WEEK = BigDecimal.valueOf(604_800);
   private static final BigDecimal LONGEST_PREFIX = BigDecimal.valueOf(64);
@@ -59,6 +59,9 @@ final class KeyLiterals {
   }
 
   private static boolean isHarmlessTest(Expr predicate) {
+    if (predicate instanceof Expr.Comparison(_, _, _, Expr left, Expr.StringLiteral(_, var text))) {
+      return text.isEmpty() && !hasLiteral(left);
+    }
     return predicate instanceof Expr.NumberLiteral ? isHarmless(predicate) : !hasLiteral(predicate);
   }
 }

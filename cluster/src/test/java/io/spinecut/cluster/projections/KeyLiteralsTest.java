@@ -26,6 +26,8 @@ class KeyLiteralsTest {
         "substring-after(@mail, '@')",
         "concat(@a, ' / ', @b)",
         "@time idiv 86400",
+        "[@author, substring(@date, 1, 7), distinct-values(../@id)]",
+        "each(tokenize(@tags, '\\s+')[. != ''])",
         "format-date(xs:date(@date), '[Y]-[M01]')"
       })
   void literalsThatShapeAKeyAreShown(String key) {
@@ -42,6 +44,8 @@ class KeyLiteralsTest {
         "replace(@name, 'ann', '')",
         "string(@age > 40)",
         "@account - 4711",
+        "[@author, distinct-values(tag[@k = 'hiv']/@v)]",
+        "each(tokenize(@tags)[. != 'hiv'])",
         "concat(@a, 'x')"
       })
   void aUsersValuesAreNot(String key) {

@@ -56,6 +56,11 @@ public final class JsonWriter implements DocumentVisitor {
     this.lines = lines;
   }
 
+  /** One whole string, with its quotes. */
+  public static void writeString(Slice text, Output out) {
+    out.write('"').write(text, ESCAPES).write('"');
+  }
+
   @Override
   public void open(Label label) {
     if (label.kind() != NodeKind.ELEMENT) {

@@ -34,7 +34,9 @@ public record Column(String name, Kind kind, List<Column> members) {
     /** A {@link Total}. */
     TOTAL,
     /** One that no node is in for two rows, so that several rows' totals add up. */
-    DISJOINT_TOTAL
+    DISJOINT_TOTAL,
+    /** A group's {@linkplain Key.Kind#WORD word} in JSON. In XML that is an attribute. */
+    WORD
   }
 
   public Column(String name, Kind kind) {

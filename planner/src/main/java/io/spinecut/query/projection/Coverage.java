@@ -104,7 +104,9 @@ final class Coverage {
     }
 
     Shape from(Shape start) {
-      return !start.ofSeveralRows ? this : start.isInOrder && isInOrder ? severalInOrder() : several();
+      return !start.ofSeveralRows
+          ? this
+          : start.isInOrder && isInOrder ? severalInOrder() : several();
     }
   }
 
@@ -199,12 +201,16 @@ final class Coverage {
             .filter(it -> !isScalar || Ancestry.isReserved(it.name()) == readsReach)
             .toList();
     boolean isOwnValue = isScalar && !readsReach;
-    Shape row = new Shape(isOwnValue ? Items.COPIES : Items.ROWS, columns, false, true, part, uses.row());
+    Shape row =
+        new Shape(isOwnValue ? Items.COPIES : Items.ROWS, columns, false, true, part, uses.row());
     try {
-      var _ = coverage.values(key.expr(), new Scope(row, Map.of()));
+      var _ = coverage.values(key.values(), new Scope(row, Map.of()));
       require(isOwnValue || !coverage.used.isEmpty());
     } catch (NotCovered _) {
       throw Part.badKey();
+    }
+    if (key.kind() == Key.Kind.WORD) {
+      return storedWord(part, key.expr().position());
     }
     if (!isOwnValue) {
       return new StoredKey(coverage.withCopies(key.expr()), coverage.used);
@@ -212,6 +218,16 @@ final class Coverage {
     coverage.used.addAll(columns);
     Expr own = part.side().ownColumn().step(key.expr().position());
     return new StoredKey(Paths.from(own, Paths.steps(key.expr())), coverage.used);
+  }
+
+  private static StoredKey storedWord(Part part, int at) {
+    Column word =
+        part.columns().stream()
+            .filter(it -> it.name().equals(Key.WORD_COLUMN))
+            .findFirst()
+            .orElse(new Column(Key.WORD_COLUMN, Column.Kind.ATTRIBUTE));
+    Expr text = Paths.call("string", new Expr.ContextItem(at));
+    return new StoredKey(new Expr.Path(at, word.step(at), text), Set.of(word));
   }
 
   private Expr withCopies(Expr expr) {

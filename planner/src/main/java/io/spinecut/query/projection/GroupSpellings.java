@@ -24,7 +24,7 @@ final class GroupSpellings {
     if (!(expr instanceof Expr.Flwor written)) {
       return expr;
     }
-    Expr.Flwor flwor = asGroups(written);
+    Expr.Flwor flwor = WordLoops.byKey(asGroups(written));
     for (int at = flwor.clauses().size() - 1; at > 0; at--) {
       if (flwor.clauses().get(at) instanceof Clause.Let let) {
         flwor = withCountsInPlace(withKeyAsPath(flwor, at, let), at, let);
@@ -35,7 +35,8 @@ final class GroupSpellings {
 
   /** {@code for $k in distinct-values(//p/u)} has the keys of the groups of {@code //p}. */
   private static Expr.Flwor asGroups(Expr.Flwor flwor) {
-    if (!(flwor.clauses().getFirst() instanceof Clause.For(int at, String key, var counter, Expr all)
+    if (!(flwor.clauses().getFirst()
+            instanceof Clause.For(int at, String key, var counter, Expr all)
         && counter == null
         && Relations.onlyArgument(all, "distinct-values") instanceof Expr values
         && Relations.startsAtRoot(values))) {
@@ -56,7 +57,9 @@ final class GroupSpellings {
         List.of(
             new Clause.For(at, ROW, null, Paths.joined(steps.subList(0, length))),
             new Clause.Let(
-                at, key, Paths.joined(Paths.both(List.of(row), steps.subList(length, steps.size())))),
+                at,
+                key,
+                Paths.joined(Paths.both(List.of(row), steps.subList(length, steps.size())))),
             new Clause.GroupBy(at, List.of(key)),
             new Clause.Where(at, Paths.call("exists", new Expr.Variable(at, key))));
     List<Clause> rest = flwor.clauses().subList(1, flwor.clauses().size());

@@ -145,6 +145,13 @@ final class Groups {
     if (!filters.isEmpty()) {
       clauses.add(new Clause.Where(at, Paths.call("exists", rows)));
     }
+    List<Key> keys = part.side().keys();
+    for (int index = 0; index < keys.size(); index++) {
+      if (keys.get(index).kind() == Key.Kind.WORD) {
+        // The rows that have no word are kept only for the errors of their filters.
+        clauses.add(new Clause.Where(at, Paths.call("exists", valueOfKey(part, index))));
+      }
+    }
     clauses.addAll(counts);
     new TreeMap<>(aggregate.values())
         .forEach((name, value) -> {

@@ -196,7 +196,7 @@ public final class ProjectionRewrite {
     return scan == null
         ? null
         : parts.stream()
-            .filter(it -> it.side().hasRows(scan.rows()))
+            .filter(it -> it.side().hasRows(scan.rows()) && it.side().words() == null)
             .findFirst()
             .map(it -> rows(expr, scan, it, scope))
             .orElse(null);

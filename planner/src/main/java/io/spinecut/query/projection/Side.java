@@ -47,6 +47,10 @@ public final class Side {
             ? new Key(value)
             : null;
     keys = all.stream().limit(all.size() - (counted == null ? 0 : 1)).map(Key::new).toList();
+    if (keys.stream().filter(it -> it.kind() == Key.Kind.WORD).count() > 1
+        || (counted != null && counted.kind() == Key.Kind.WORD)) {
+      throw Definition.refusal("only one key may have several values, and it is not counted");
+    }
     ColumnPaths columns = ColumnPaths.of(last.predicates());
     if (columns == null || !isPathOfNames(Paths.steps(bareRows))) {
       throw badRows();
@@ -126,6 +130,11 @@ public final class Side {
   /** Those of its groups. */
   public List<Key> keys() {
     return keys;
+  }
+
+  /** The key under each of whose values a row is copied, if any. */
+  public @Nullable Key words() {
+    return keys.stream().filter(it -> it.kind() == Key.Kind.WORD).findFirst().orElse(null);
   }
 
   /** The value under which a group's rows are nested once more, if any. */

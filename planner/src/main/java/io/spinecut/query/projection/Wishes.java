@@ -122,7 +122,7 @@ public final class Wishes {
               .toList();
       parts.forEach(Part::keyColumns);
       List<Key> keys = sides.getFirst().keys();
-      boolean isJoinable = keys.stream().noneMatch(it -> it.kind() == Key.Kind.NUMBER);
+      boolean isJoinable = keys.stream().noneMatch(it -> !it.kind().isJoinable());
       return Stream.of(new Projection(definition, true, parts, isJoinable, 0));
     } catch (SpinecutException _) {
       return Stream.empty();

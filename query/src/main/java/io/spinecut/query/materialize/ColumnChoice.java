@@ -4,6 +4,7 @@ import io.spinecut.query.projection.Ancestry;
 import io.spinecut.query.projection.Column;
 import io.spinecut.query.projection.ColumnPaths;
 import io.spinecut.query.projection.Definition;
+import io.spinecut.query.projection.Key;
 import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.query.projection.Reach;
 import io.spinecut.query.projection.Side;
@@ -93,8 +94,21 @@ final class ColumnChoice {
       columns.addAll(below(rows, 1));
     }
     side.reaches().forEach(it -> columns.add(reached(rows, it)));
+    if (side.words() instanceof Key words) {
+      columns.add(word(rows, words));
+    }
     side.ownersOfCounted().forEach(this::requireApart);
     return side.withAncestry(List.copyOf(columns));
+  }
+
+  private Column word(String rows, Key words) {
+    if (words.isOnceARow()
+        && inquirer.holds(
+            "exists(%1$s[count(%2$s) != count(distinct-values(%2$s))])"
+                .formatted(rows, words.text()))) {
+      throw Definition.refusal("a row has one word twice");
+    }
+    return new Column(Key.WORD_COLUMN, isXml ? Column.Kind.ATTRIBUTE : Column.Kind.WORD);
   }
 
   private void requireApart(String path) {

@@ -85,7 +85,7 @@ record KeySurvey(int numbers, int respelled, boolean isJoinable) {
         holdsNumbers
             && inquirer.holds("exists(%s[string(.) != string(number(.))])".formatted(nodes));
     boolean isJoinable =
-        kind != Key.Kind.NUMBER
+        kind.isJoinable()
             && (holdsNumbers
                 || sides.stream().noneMatch(it -> mayHoldTimes(it, isXml, inquirer))
                 || areTimesOfOneForm(sides, isXml, inquirer));

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,13 @@ record Listing(Projection projection) {
   /** Empty for every row. A sort by a constant would be left out. */
   private static final String NOTHING = "$row[count(.) = 0.5]/string()";
 
+  private static final String WORD = "$word";
+
   /** The key of a row, unless it is null. */
   private static String presentKey(Key key, boolean isXml) {
+    if (key.kind() == Key.Kind.WORD) {
+      return WORD;
+    }
     String text = "$row/(" + key.text() + ")";
     return key.kind() != Key.Kind.NODE || isXml ? text : text + "[json-type(.) != 'null']";
   }
@@ -47,6 +53,9 @@ record Listing(Projection projection) {
     if (side.totalIn(at.column()) instanceof Total total) {
       String text = projection.isXml() ? "concat('<%2$s>', %1$s, '</%2$s>')" : "string(%s)";
       return "$row/" + text.formatted(total, total.columnName());
+    }
+    if (at.column().name().equals(Key.WORD_COLUMN)) {
+      return WORD;
     }
     if (reachOf(side, at) instanceof Reach reach) {
       String copies = cell(reach.onwardText(), at.column(), "%s", projection.isXml());
@@ -82,7 +91,8 @@ record Listing(Projection projection) {
     return switch (column.kind()) {
       case ATTRIBUTE -> path + "/string()";
       case PARTIAL -> path + "/json-type(.)";
-      case TOTAL, DISJOINT_TOTAL -> throw new IllegalArgumentException("a total is no copy");
+      case TOTAL, DISJOINT_TOTAL, WORD ->
+          throw new IllegalArgumentException(column + " is no copy");
       case WHOLE -> "serialize(%s)".formatted(path);
       case REPEATED ->
           "string-join(%s, '%s')"
@@ -100,7 +110,8 @@ record Listing(Projection projection) {
           boolean isOwn =
               !Ancestry.isReserved(at.path())
                   || part.side().totalIn(at.column()) != null
-                  || reachOf(part.side(), at) != null;
+                  || reachOf(part.side(), at) != null
+                  || at.column().name().equals(Key.WORD_COLUMN);
           cells.put(cell(part, at), isOwn ? NOTHING : cellOfAncestor("$row", ancestry, at));
         });
     return List.copyOf(cells.values());
@@ -149,22 +160,30 @@ record Listing(Projection projection) {
     String value = side.counted() instanceof Key key ? ", " + writtenKey(key, isXml) : "";
     String keys = String.join(", ", order) + digit;
     String head = String.join(", ", written) + digit + value;
-    if (!(side.ancestry() instanceof Ancestry ancestry)) {
-      return List.of(text(side.rowsText(), keys + value, head, cells(part)));
-    }
     String none = String.join(", ", Collections.nCopies(written.size(), NOTHING)) + digit;
+    String headOfNone = none + (value.isEmpty() ? "" : ", " + NOTHING);
+    String rows = "(" + side.rowsText() + ")";
+    String loops = rows;
+    List<String> keyless = new ArrayList<>();
+    if (side.words() instanceof Key words) {
+      loops += ", %s in $row/(%s)".formatted(WORD, words.text());
+      List<String> cells = cells(part).stream().map(it -> it.equals(WORD) ? NOTHING : it).toList();
+      keyless.add(
+          text("%s[empty(%s)]".formatted(rows, words.text()), none + ", 'b'", headOfNone, cells));
+    }
+    if (side.ancestry() instanceof Ancestry ancestry) {
+      String standIns = "(" + standIns(ancestry) + ")";
+      keyless.add(text(standIns, none + ", 'b'", headOfNone, cellsOfStandIn(part, ancestry)));
+    }
     // A group takes the columns of its key from its first row, which a stand-in lacks.
-    return List.of(
-        text(side.rowsText(), keys + ", 'a'" + value, head, cells(part)),
-        text(
-            standIns(ancestry),
-            none + ", 'b'",
-            none + (value.isEmpty() ? "" : ", " + NOTHING),
-            cellsOfStandIn(part, ancestry)));
+    String first = keyless.isEmpty() ? "" : ", 'a'";
+    return Stream.concat(
+            Stream.of(text(loops, keys + first + value, head, cells(part))), keyless.stream())
+        .toList();
   }
 
   private static String text(String rows, String order, String head, List<String> cells) {
-    return "for $row in (%s) order by %s return [%s,\n%s]"
+    return "for $row in %s order by %s return [%s,\n%s]"
         .formatted(rows, order, head, String.join(",\n", cells));
   }
 }

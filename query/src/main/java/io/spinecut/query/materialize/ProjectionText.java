@@ -1,5 +1,6 @@
 package io.spinecut.query.materialize;
 
+import io.spinecut.formats.json.JsonWriter;
 import io.spinecut.formats.source.Output;
 import io.spinecut.formats.xml.XmlWriter;
 import io.spinecut.query.projection.Column;
@@ -267,7 +268,7 @@ public final class ProjectionText {
     for (Field field : fields) {
       if (valueOf(field) instanceof Slice value) {
         switch (field.column.kind()) {
-          case ATTRIBUTE -> {}
+          case ATTRIBUTE, WORD -> {}
           case WHOLE, REPEATED, TOTAL, DISJOINT_TOTAL ->
               out.write(value.bytes(), value.start(), value.end());
           case PARTIAL -> writeElement(field.column.name(), field.members);
@@ -286,9 +287,13 @@ public final class ProjectionText {
   private boolean writeMembers(List<Field> fields) {
     boolean any = false;
     for (Field field : fields) {
-      if (valueOf(field) instanceof Slice value && value.end() > value.start()) {
+      boolean isWord = field.column.kind() == Column.Kind.WORD;
+      if (valueOf(field) instanceof Slice value && (isWord || value.end() > value.start())) {
         out.write(any ? ",\"" : "\"").write(field.column.name()).write("\":");
-        if (field.column.kind() == Column.Kind.PARTIAL && value.bytes()[value.start()] == 'o') {
+        if (isWord) {
+          JsonWriter.writeString(value, out);
+        } else if (field.column.kind() == Column.Kind.PARTIAL
+            && value.bytes()[value.start()] == 'o') {
           writeObject(field.members);
         } else {
           out.write(value.bytes(), value.start(), value.end());

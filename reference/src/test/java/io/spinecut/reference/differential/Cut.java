@@ -154,6 +154,11 @@ final class Cut {
     return oneThread;
   }
 
+  /** One whose tasks can store rows themselves, as those with many do. */
+  SuperstepExecutor oneThreadWith(MemoryShelf shelf) {
+    return new SerialExecutor(chunks, new TaskRunner(_ -> shelf, null));
+  }
+
   FlakyWorkers flakyWorkers(long seed) {
     return new FlakyWorkers(chunks, seed);
   }

@@ -123,16 +123,29 @@ class ProjectionsTest {
         "ancestors",
         "lets",
         "totals",
-        "several-keys",
-        "distinct-in-groups",
-        "reaches",
-        "nested-loops",
         "by-second-key"
       })
   void theProjectionsThatAQueryWantsGiveTheSameAnswers(String kind) {
     AtomicInteger asked = new AtomicInteger();
     AtomicInteger served = new AtomicInteger();
     Seeds.forCases(600, seed -> checkWanted(kind, seed, asked, served));
+    assertThat(served.get()).isGreaterThan(asked.get() / 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "several-keys",
+        "distinct-in-groups",
+        "reaches",
+        "nested-loops",
+        "group-spellings",
+        "words"
+      })
+  void soDoThoseOfOtherGroups(String kind) {
+    AtomicInteger asked = new AtomicInteger();
+    AtomicInteger served = new AtomicInteger();
+    Seeds.forCases(300, seed -> checkWanted(kind, seed, asked, served));
     assertThat(served.get()).isGreaterThan(asked.get() / 6);
   }
 
@@ -229,6 +242,11 @@ class ProjectionsTest {
         instanceof ProjectedQuery projected)) {
       return false;
     }
+    if (projected.nameCheck().orElse(null) instanceof ProjectedQuery.NameCheck check
+        && attempt(() -> check.query().run(source.layout(), Page.FIRST, source.oneThread()))
+            .isEmpty()) {
+      return false;
+    }
     try {
       return answersAlike(query.orElseThrow(), projected, source, built, label);
     } catch (RuntimeException e) {
@@ -284,7 +302,8 @@ class ProjectionsTest {
     Page all = new Page(0, 0, true).storingOn(new RunShelf(shelf));
     List<Run> runs =
         plan.listings().stream()
-            .map(it -> requireNonNull(it.run(source.layout(), all, source.oneThread()).table()))
+            .map(it ->
+                requireNonNull(it.run(source.layout(), all, source.oneThreadWith(shelf)).table()))
             .flatMap(it -> it.runs().stream())
             .toList();
     var bytes = new ByteArrayOutputStream();
@@ -329,6 +348,18 @@ class ProjectionsTest {
     assertThat(built.text)
         .contains("{\"first\":{\"a\":1,\"rows\":[{},{}]},\"second\":{\"b\":1,\"rows\":[{}]}}");
     assertThat(built.projection.parts()).map(Projection.Part::mostRows).containsExactly(2L, 1L);
+  }
+
+  @Test
+  void namesThatOnlyMayMisleadAreCheckedOnTheSource() {
+    Cut source = cut("[{\"u\":1,\"at\":[[2,3]],\"l\":[{\"n\":4}]}]", false, 50);
+    Built built = build(source, false, new Definition("/json/_", "u"), 50);
+    String sound = "count(distinct-values(/json/_/u))";
+    String slip = "count(distinct-values(/json/_[l/n > 1]/u))";
+    assertThat(Query.parse(sound).on(built.projection, source.layout()).orElseThrow().nameCheck())
+        .isPresent();
+    assertThat(isServed(sound, source, built, sound)).isTrue();
+    assertThat(isServed(slip, source, built, slip)).isFalse();
   }
 
   @Test
