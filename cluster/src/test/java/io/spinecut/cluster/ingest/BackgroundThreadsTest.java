@@ -15,17 +15,16 @@ import org.junit.jupiter.api.condition.OS;
 class BackgroundThreadsTest {
   private final BackgroundThreads threads = new BackgroundThreads(1, () -> {});
 
-  private final Supplier<byte[]> niceness =
-      () -> {
-        String stat = Uncheck.get(() -> Files.readString(Path.of("/proc/thread-self/stat")));
-        return new byte[] {Byte.parseByte(stat.split(" ", -1)[18])};
-      };
+  private byte[] niceness() {
+    String stat = Uncheck.get(() -> Files.readString(Path.of("/proc/thread-self/stat")));
+    return new byte[] {Byte.parseByte(stat.split(" ", -1)[18])};
+  }
 
   @Test
   @EnabledOnOs(OS.LINUX)
   void urgentWorkIsAsNiceAsItsCaller() {
-    assertThat(new BackgroundThreads(1, () -> {}, () -> true).run(niceness))
-        .isEqualTo(niceness.get());
+    assertThat(new BackgroundThreads(1, () -> {}, () -> true).run(this::niceness))
+        .isEqualTo(niceness());
   }
 
   @Test
@@ -40,7 +39,7 @@ class BackgroundThreadsTest {
   @EnabledOnOs(OS.LINUX)
   void threadsThatStartOneAnotherAreEquallyNice() {
     var others = new BackgroundThreads(1, () -> {});
-    assertThat(threads.run(() -> others.run(niceness))).isEqualTo(threads.run(niceness));
+    assertThat(threads.run(() -> others.run(this::niceness))).isEqualTo(threads.run(this::niceness));
   }
 
   @Test

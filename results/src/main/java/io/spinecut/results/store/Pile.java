@@ -33,6 +33,9 @@ public final class Pile {
   /** A merge reads a part of many runs, and wastes about a block of each. */
   private static final int BLOCKS_PER_MERGED_RUN = 64;
 
+  /** Wider rows would crowd the disk if they were packed quickly. */
+  private static final int NARROW_ROW_BYTES = 160;
+
   static final int LEAST_BLOCK_BYTES = 16 << 10;
 
   /** All that it keeps, if its shelf is a sieve. */
@@ -106,7 +109,8 @@ public final class Pile {
   private void sort() {
     RunWriter runs = writer != null ? writer : new RunWriter(new Packer(shelf, lasting), true);
     writer = runs;
-    runs.setPacking(shelf instanceof RunShelf ? Packing.QUICK : Packing.TIGHT);
+    boolean isNarrow = sorter.bytes() <= (long) NARROW_ROW_BYTES * sorter.rows();
+    runs.setPacking(shelf instanceof RunShelf && isNarrow ? Packing.QUICK : Packing.TIGHT);
     if (!lasting) {
       runs.setBlockBytes(Math.max(LEAST_BLOCK_BYTES, sorter.bytes() / BLOCKS_PER_MERGED_RUN));
     }

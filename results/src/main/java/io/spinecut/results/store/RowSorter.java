@@ -40,6 +40,10 @@ final class RowSorter {
     Rows.write(rows, key, cells);
   }
 
+  int rows() {
+    return count;
+  }
+
   int bytes() {
     return rows.size();
   }

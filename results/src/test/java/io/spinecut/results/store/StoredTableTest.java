@@ -212,7 +212,7 @@ class StoredTableTest {
     List<Row> rows = rows(100_000, 1_000_000, 0);
     var piles = List.of(List.of(pile(rows, 20, false)));
     List<Run> runs = StoredTable.of(List.of("v"), piles, new RunShelf(shelf)).runs();
-    Map<Block, Long> homes = new IdentityHashMap<>();
+    var homes = new IdentityHashMap<Block, Long>();
     runs.forEach(run -> run.blocks().forEach(it -> homes.put(it, runs.indexOf(run) % 3L)));
     ToLongFunction<Run> home = run -> homes.getOrDefault(run.blocks().getFirst(), -1L);
 
