@@ -38,7 +38,7 @@ So there were three causes: too much CPU, three builds that shared the cores and
 |---|---|
 | **A row has its key once** (`KeyCopies`) | It had it as a sort key, as written and as a column: about 200 of the join's 230 bytes. The sort takes the copies out and puts them back, so the listing and the spelling are as they were. Deriving the column from the sort key would also save making it, but would be a second JSON and XML writer |
 | **Each worker first merges its own runs** | The round of merges took runs from everywhere, so every row crossed the network twice |
-| Those runs are packed lightly (`Packing.QUICK`), and not synced | They are read once, where they were written, and a loss restarts the build anyway |
+| Those runs are packed lightly (`Packing.QUICK`), and not synced | They are read once, where they were written, and a loss restarts the build anyway. We first did so at any width, and a join with all narrow columns then took three times its source on disk. Rows of over 160 bytes are now packed as before |
 | Zstandard's contexts are kept | Making one was a sixth of unpacking a block of 32 KB |
 | No digest of the text | Only an upload compares one. It was a seventh of tokenizing |
 
@@ -96,13 +96,15 @@ The first figures of each row were taken on colder code, which is why the old bu
 | A build goes before long queries | Each of those would wait for a whole build |
 | **While a worker builds, all of its background work pauses only for queries under 0.3 s, and isn't nice** | Chosen. An ingest gains too for those seconds, as the holder of a lock does that inherits a priority |
 
-The pause doesn't linger then. A trial of the source is background work but no build, and doesn't count.
+The pause doesn't linger then. A trial of the source doesn't count, nor does the build of a guess, which no query is known to wait for.
 
 ## Waiting for the guesses
 
 `projections --wait` returned before the guesses that follow an ingest had been made, so the benchmarks' first hour began with their builds.
 No coordinator can tell whether another is still guessing or has found nothing, unless the catalog records it. Instead, one that is asked for the list of a new document with no projections guesses for itself, and says `guessing` meanwhile.
 That can repeat the sample once for each coordinator.
+
+The log of a busy hour then showed that [wide guesses had never been added](bugs/projections-long-definitions-were-refused.md). So the first hours that we measured on clusters lacked them for that reason too.
 
 Settling took one round of queries that led to no new projection for its end. A slow scan leads to one only the second time, so it now takes two.
 

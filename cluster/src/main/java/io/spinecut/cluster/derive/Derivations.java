@@ -246,9 +246,9 @@ public final class Derivations implements AutoCloseable {
     List<String> users =
         running.values().stream()
             .map(job -> job.name.user)
-            .filter(it -> !it.equals(QueryService.PROJECTING_USER))
+            .filter(it -> !QueryService.isProjecting(it))
             .toList();
-    if (!user.equals(QueryService.PROJECTING_USER)
+    if (!QueryService.isProjecting(user)
         && (users.size() >= MOST_RUNNING
             || Collections.frequency(users, user) >= MOST_OF_ONE_USER)) {
       throw new SpinecutException(

@@ -70,9 +70,7 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
     }
     Shelf.Opener shelves =
         own -> opener.open(ByteString.copyFrom(own).concat(shared).toByteArray());
-    if (task.hasMerge() || task.hasProject()) {
-      rightOfWay.noteBuild();
-    }
+    noteIfUrgent(task);
     long bytes = task.getInputsList().stream().mapToLong(Input::getBytes).sum();
     if (task.hasEdit()) {
       return memory.within(
@@ -90,6 +88,12 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
     };
   }
 
+  private void noteIfUrgent(Task task) {
+    if (task.getUrgent()) {
+      rightOfWay.noteBuild();
+    }
+  }
+
   private Report merge(Input input, Shelf.Opener shelves) {
     Merge merge = SortedRows.fetchMerge(input, shelves);
     return SortedRows.deliver(compute(() -> merge.runInMemory(compute::giveWay)), input, shelves);
@@ -99,7 +103,7 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
     Projecting.Spelled slice = spellGroups(task, shelves);
     Report drafted = draft(task, slice.text());
     // The draft has yet to be copied and sealed.
-    rightOfWay.noteBuild();
+    noteIfUrgent(task);
     return drafted.toBuilder().setFindings(slice.findings()).build();
   }
 

@@ -17,6 +17,7 @@ import io.spinecut.cluster.rounds.proto.Report;
 import io.spinecut.cluster.rounds.proto.RoundsGrpc;
 import io.spinecut.cluster.rounds.proto.Task;
 import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.formats.Format;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
@@ -95,7 +96,7 @@ final class WorkerCrew implements Crew {
   }
 
   private boolean isBuilding() {
-    return user.equals(QueryService.PROJECTING_USER);
+    return QueryService.isProjecting(user);
   }
 
   @Override
@@ -134,6 +135,7 @@ final class WorkerCrew implements Crew {
   Report perform(Task.Builder task, Member worker) {
     ByteString shared = results.sharedAddress();
     task.setSharedAddressId(addressIds.get(shared, _ -> ThreadLocalRandom.current().nextLong()));
+    task.setUrgent(user.equals(RightOfWay.BUILDING_USER));
     Report report = call(task.build(), worker);
     if (report.getLacksAddress()) {
       report = call(task.setSharedAddress(shared).build(), worker);

@@ -11,7 +11,9 @@ import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.derive.Derivations;
 import io.spinecut.cluster.derive.Projecting;
 import io.spinecut.cluster.ingest.Delivery;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.cluster.queries.QueryService;
+import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.tree.error.SpinecutException;
@@ -197,7 +199,8 @@ public final class ProjectionBuilder {
   private Derivations.Request request(ProjectionEntry entry, ProjectionName name) {
     Runnable stopCheck = stopCheck(name);
     return new Derivations.Request(
-        QueryService.PROJECTING_USER,
+        // No query is known to wait for a guess.
+        ProjectionChooser.isGuess(entry) ? QueryService.PROJECTING_USER : RightOfWay.BUILDING_USER,
         name.toString(),
         "",
         OptionalLong.of(0),

@@ -5,7 +5,6 @@ import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.exchange.Exchanger;
 import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
-import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.query.ProjectedQuery;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
@@ -29,16 +28,8 @@ public interface Evaluator {
     /** The cluster's own work gives way to users' queries. */
     void chargeTo(String user) {
       executor.chargeTo(user);
-      if (user.equals(QueryService.PROJECTING_USER)) {
+      if (QueryService.isProjecting(user)) {
         executor.runInBackground();
-      }
-    }
-
-    /** The same for a query that may be a part of a build, which gives way only to short ones. */
-    void chargeToDerivation(String user) {
-      chargeTo(user);
-      if (user.equals(QueryService.PROJECTING_USER)) {
-        executor.chargeTo(RightOfWay.BUILDING_USER);
       }
     }
 

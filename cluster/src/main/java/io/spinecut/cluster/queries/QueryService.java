@@ -10,6 +10,7 @@ import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
@@ -131,8 +132,13 @@ public final class QueryService implements AutoCloseable {
   /** The warm-up's, whose queries are not logged. No token can have this name. */
   public static final String REHEARSING_USER = "warm up";
 
-  /** That of projections' builds, whose queries give way to all others. Nor can one have this. */
+  /** That of guesses and trials, whose queries give way to all others. Nor can one have this. */
   public static final String PROJECTING_USER = "(projections)";
+
+  /** Whether the work is that, or the build of a projection that somebody needs. */
+  public static boolean isProjecting(String user) {
+    return user.equals(PROJECTING_USER) || user.equals(RightOfWay.BUILDING_USER);
+  }
 
   public static final Duration DEFAULT_TIMEOUT = Duration.ofHours(1);
 

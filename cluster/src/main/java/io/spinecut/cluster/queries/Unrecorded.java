@@ -46,7 +46,7 @@ final class Unrecorded {
       Page page) {
     Evaluator.Opened opened =
         await(ticket.turn.thenApplyAsync(_ -> evaluator.open(user + "/export", versions), drivers));
-    opened.chargeToDerivation(user);
+    opened.chargeTo(user);
     CompletableFuture<Query.Result> run =
         CompletableFuture.supplyAsync(() -> opened.run(query, page, Pin.NOT_NEEDED), drivers);
     var _ = ticket.eviction.exceptionally(run::completeExceptionally);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spinecut.tree.error.SpinecutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Supplier;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -39,7 +38,8 @@ class BackgroundThreadsTest {
   @EnabledOnOs(OS.LINUX)
   void threadsThatStartOneAnotherAreEquallyNice() {
     var others = new BackgroundThreads(1, () -> {});
-    assertThat(threads.run(() -> others.run(this::niceness))).isEqualTo(threads.run(this::niceness));
+    assertThat(threads.run(() -> others.run(this::niceness)))
+        .isEqualTo(threads.run(this::niceness));
   }
 
   @Test
