@@ -35,6 +35,9 @@ final class JoinLoops {
    * @param lets what some variables are from another
    */
   private static Expr asLookups(Expr expr, Map<String, Expr> lets) {
+    if (asSemiJoin(expr) instanceof Expr other) {
+      return asLookups(other, lets);
+    }
     if (expr instanceof Expr.Flwor flwor) {
       return flwor(flwor, lets);
     }
@@ -65,6 +68,42 @@ final class JoinLoops {
       return Exprs.map(withoutLets(expr, lets), it -> asLookups(it, lets));
     }
     return Exprs.map(expr, it -> asLookups(it, lets));
+  }
+
+  /** For {@code some $v in SET satisfies $v = x}, and for a filter on distinct values. Or null. */
+  private static @Nullable Expr asSemiJoin(Expr expr) {
+    return switch (expr) {
+      case Expr.Quantified(int at, boolean every, String name, Expr set, Expr.Comparison test)
+          when !every && test.general() && Relations.startsAtRoot(asSet(set)) ->
+          Relations.equated(test).stream()
+              .filter(it -> it.getFirst() instanceof Expr.Variable own && own.name().equals(name))
+              .filter(it -> !Exprs.variables(it.getLast()).contains(name))
+              .findFirst()
+              .map(it -> new Expr.Comparison(at, test.relation(), true, it.getLast(), set))
+              .orElse(null);
+      case Expr.Filter(_, Expr values, Expr test) -> distinctAmong(values, test);
+      case Expr.Flwor(_, List<Clause> clauses, Expr.Variable result)
+          when clauses.size() == 2
+              && clauses.getFirst() instanceof Clause.For loop
+              && loop.counter() == null
+              && loop.variable().equals(result.name())
+              && clauses.getLast() instanceof Clause.Where where
+              && Paths.ofOnly(loop.variable(), where.condition()) instanceof Expr test ->
+          distinctAmong(loop.source(), test);
+      default -> null;
+    };
+  }
+
+  private static @Nullable Expr distinctAmong(Expr values, Expr test) {
+    Expr equality = Relations.onlyArgument(test, "not") instanceof Expr inner ? inner : test;
+    return Relations.onlyArgument(values, "distinct-values") instanceof Expr path
+            && Relations.startsAtRoot(path)
+            && Relations.equated(equality).stream()
+                .anyMatch(it ->
+                    it.getFirst() instanceof Expr.ContextItem
+                        && Relations.startsAtRoot(asSet(it.getLast())))
+        ? Paths.call("distinct-values", filtered(path, test))
+        : null;
   }
 
   /** A path from the root that {@code =} finds the same values in, or else the expression. */

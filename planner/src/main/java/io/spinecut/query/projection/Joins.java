@@ -40,6 +40,9 @@ final class Joins {
   /** The shapes of one row's matches, which a variable may have. */
   private final Set<Shape> ofMatches = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The variables that have a row's one match, whose members other rows may share. */
+  private final Set<String> matchedRows = new HashSet<>();
+
   /** The shapes of the keys of the groups in hand, and the node of each key's side. */
   private final IdentityHashMap<Shape, Group> ofKeys = new IdentityHashMap<>();
 
@@ -90,6 +93,14 @@ final class Joins {
       rewrite.replace(
           expr, () -> locallyJoined(new Expr.Variable(at, name), requireNonNull(shape.part())));
       return shape;
+    }
+    if (expr instanceof Expr.Path
+        && paired.contains(expr)
+        && Paths.steps(expr).getFirst() instanceof Expr.Variable start
+        && matchedRows.contains(start.name())) {
+      Expr below = Exprs.map(expr, it -> it);
+      rewrite.replace(expr, () -> Paths.call(LocalJoin.FUNCTION, below));
+      return coverage.of(below, scope);
     }
     notePairedIn(expr);
     return null;
@@ -219,6 +230,7 @@ final class Joins {
             rest.clauses());
     Expr nested = around.apply(new Expr.Flwor(at, clauses, rest.result()));
     rewrite.replace(replaced, () -> nested);
+    matchedRows.add(one.variable());
     notePairedIn(rest.clauses(), rest.result());
     return coverage.flwor(rest.clauses(), rest.result(), inner.with(one.variable(), matched), true);
   }

@@ -138,7 +138,8 @@ final class Relations {
     for (Expr test : lookup.after()) {
       if (inHand.size() != 1
           || !(lookup(new Scan(rows, List.of(test))) instanceof Lookup next)
-          || !inHand.equals(Set.copyOf(Exprs.variables(next.value())))) {
+          || !inHand.equals(Set.copyOf(Exprs.variables(next.value())))
+          || Exprs.contains(test, Relations::leadsToSeveral)) {
         break;
       }
       keys.add(next.keys().key());
@@ -148,6 +149,11 @@ final class Relations {
         new Keys(lookup.keys().scan(), Side.keyOf(keys)),
         Side.keyOf(values),
         lookup.after().subList(keys.size() - 1, lookup.after().size()));
+  }
+
+  private static boolean leadsToSeveral(Expr expr) {
+    return expr instanceof Expr.Step step
+        && ("_".equals(step.test().name()) || Paths.isDoubleSlash(step));
   }
 
   /** By all of its first equalities, and by the first alone. */

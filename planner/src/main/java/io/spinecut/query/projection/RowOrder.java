@@ -47,7 +47,13 @@ final class RowOrder {
     return Paths.call("count", Paths.from(Paths.copy(node), List.of(step)));
   }
 
-  /** Null unless each loop is over rows, and they give an array for each tuple, in no groups. */
+  private static boolean isOneItem(Expr expr) {
+    return expr instanceof Expr.ArrayConstructor
+        || expr instanceof Expr.Arithmetic
+        || (expr instanceof Expr.Call call && call.name().matches("string|concat|count|sum|round"));
+  }
+
+  /** Null unless each loop is over rows, and they give one item for each tuple, in no groups. */
   static Expr.@Nullable Flwor spelledOut(Expr.Flwor flwor) {
     List<Clause> clauses = new ArrayList<>(flwor.clauses());
     List<Clause.OrderKey> keys = new ArrayList<>();
@@ -68,7 +74,7 @@ final class RowOrder {
     }
     if (keys.size() == given
         || bound.stream().distinct().count() < bound.size()
-        || !(flwor.result() instanceof Expr.ArrayConstructor)) {
+        || !isOneItem(flwor.result())) {
       return null;
     }
     clauses.add(new Clause.OrderBy(flwor.position(), keys));

@@ -19,7 +19,9 @@ final class SeveralKeys {
 
   /** Wherever such a count stands. */
   static Expr byOwners(Expr expr) {
-    return Relations.onlyArgument(expr, "count") instanceof Expr rows
+    return Relations.onlyArgument(expr, "count") instanceof Expr counted
+            && (counted instanceof Expr.Flwor ? JoinLoops.asSet(counted) : counted)
+                instanceof Expr rows
             && Relations.scan(rows) instanceof Scan scan
             && Relations.lookup(scan) == null
             && owners(Relations.steps(rows)) instanceof Expr owners

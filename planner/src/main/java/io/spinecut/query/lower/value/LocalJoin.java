@@ -2,7 +2,6 @@ package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Carried;
 import io.spinecut.query.lower.path.Link;
@@ -62,11 +61,12 @@ public final class LocalJoin {
 
   /** The same nodes, which may now be used together with the row in hand. */
   public static Value of(Context context, Value value) {
-    if (!(value instanceof Value.Nodes nodes) || nodes.route().isFunctional()) {
+    if (!(value instanceof Value.Nodes nodes)
+        || nodes.route().isFunctional()
+        || !context.isInDocument()
+        || nodes.isConstant()
+        || nodes.route().hasJoin()) {
       return value;
-    }
-    if (!context.isInDocument() || nodes.isConstant() || nodes.route().hasJoin()) {
-      throw Refusal.unsupported("a local join starts at the document's own rows");
     }
     var _ = context.compilation().choosesToHope();
     var join = new LocalJoin(context, nodes.route());
