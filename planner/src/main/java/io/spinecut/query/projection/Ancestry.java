@@ -1,5 +1,7 @@
 package io.spinecut.query.projection;
 
+import java.util.stream.Stream;
+import java.util.Map;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What rows take along from an ancestor, so that a filter on that becomes one on them. A definition
  * names it in predicates: {@code //release[country][genres/genre]/tracks/track}.
+ *
+ * <p>What filters a still earlier step is taken along by way of that ancestor: {@code
+ * /label/release[../@name][country]/track}.
  *
  * <p>A filter can fail on an ancestor that has no rows. So each of those is stored as a stand-in
  * row, which has no key, and which is passed over after that filter.
@@ -33,6 +38,18 @@ public final class Ancestry {
   public record Carried(String path, boolean isDistinct, Column column) {}
 
   /**
+   * Some nodes that need stand-ins.
+   *
+   * @param nodes a path from the root
+   * @param onward from such a node. It needs one if this leads nowhere
+   * @param paths from such a node to what it has of each {@link Carried#path}
+   */
+  public record Level(String nodes, String onward, Map<String, String> paths) {}
+
+  /** A carried path, as one from the node of some step of the ancestors' path. */
+  private record Origin(int step, List<Expr> down) {}
+
+  /**
    * @param steps the rows' path, whose step {@code at} has the only predicates
    */
   private Ancestry(List<Expr> steps, int at, List<Expr> paths) {
@@ -46,20 +63,74 @@ public final class Ancestry {
   /** Null unless one step before the last has predicates, and each is a path of names. */
   static @Nullable Ancestry of(List<Expr> steps) {
     int at = filteredStep(steps);
-    if (at < 0) {
+    if (at < 0 || steps.subList(0, at).stream().anyMatch(it -> !predicates(it).isEmpty())) {
       return null;
     }
     List<Expr> paths = predicates(steps.get(at)).stream().map(Paths::normalized).toList();
-    return paths.stream().allMatch(it -> canCarry(Paths.steps(it)))
-        ? new Ancestry(steps, at, paths)
-        : null;
+    var ancestry = new Ancestry(steps, at, paths);
+    return paths.stream().allMatch(it -> canCarry(ancestry.originOf(it).down)) ? ancestry : null;
   }
 
-  /** The only step before the last that has predicates, or else -1. */
+  /** From the node of one step of a path to that of an earlier one. */
+  private static List<Expr> back(List<Expr> steps, int from, int to) {
+    return from == to
+        ? List.of()
+        : Reach.back(steps.subList(0, to + 1), steps.subList(to + 1, from + 1));
+  }
+
+  private Origin originOf(Expr path) {
+    List<Expr> steps = Paths.steps(path);
+    int last = toAncestors.size() - 1;
+    for (int at = 1; at < last && toAncestors.get(at) instanceof Expr.Step; at++) {
+      List<Expr> up = back(toAncestors, last, at);
+      if (up.size() < steps.size()
+          && !Paths.isDoubleSlash(toAncestors.get(at))
+          && Paths.areSame(Paths.joined(up), Paths.joined(steps.subList(0, up.size())))) {
+        return new Origin(at, steps.subList(up.size(), steps.size()));
+      }
+    }
+    return new Origin(last, steps);
+  }
+
+  /** The ancestors, and then the earlier steps that something is carried from. */
+  public List<Level> levels() {
+    int last = toAncestors.size() - 1;
+    List<Level> levels = new ArrayList<>();
+    for (int at = last; at > 0; at--) {
+      Map<String, String> had = new TreeMap<>();
+      boolean isFiltered = false;
+      for (Expr path : paths) {
+        Origin origin = originOf(path);
+        isFiltered |= origin.step == at;
+        if (origin.step <= at) {
+          List<Expr> steps = Paths.both(back(toAncestors, at, origin.step), origin.down);
+          had.put(Spelling.of(path), Spelling.of(Paths.joined(steps)));
+        }
+      }
+      if (isFiltered || at == last) {
+        List<Expr> onward = at == last ? toRows : toAncestors.subList(at + 1, last + 1);
+        String nodes = Spelling.of(Paths.joined(toAncestors.subList(0, at + 1)));
+        levels.add(new Level(nodes, Spelling.of(Paths.joined(onward)), had));
+      }
+    }
+    return levels;
+  }
+
+  /** The paths from the root of whose nodes none may lie in another. */
+  public List<String> owners() {
+    return Stream.concat(
+            mayNest() ? Stream.empty() : Stream.of(ancestorsText()),
+            paths.stream().flatMap(it -> new Reach(Spelling.of(it)).owners().stream()))
+        .toList();
+  }
+
+  /** The latest step before the last that has predicates, or else -1. */
   private static int filteredStep(List<Expr> steps) {
-    List<Expr> earlier = steps.subList(0, steps.size() - 1);
-    List<Expr> filtered = earlier.stream().filter(it -> !predicates(it).isEmpty()).toList();
-    return filtered.size() == 1 ? earlier.indexOf(filtered.getFirst()) : -1;
+    int at = steps.size() - 2;
+    while (at >= 0 && predicates(steps.get(at)).isEmpty()) {
+      at--;
+    }
+    return at;
   }
 
   private static List<Expr> predicates(Expr expr) {
@@ -75,40 +146,45 @@ public final class Ancestry {
   }
 
   /**
-   * A query's path with conditions on one earlier step, as filters on rows. Null if it isn't one.
+   * A query's path with conditions on earlier steps, as filters on rows. Null if it isn't one.
    *
    * @param steps the last has no predicates
    */
   static @Nullable Scan scan(List<Expr> steps) {
     int at = filteredStep(steps);
-    if (at < 0 || !predicates(steps.get(at)).stream().allMatch(Coverage::isCondition)) {
+    List<Expr> bare = Paths.bare(steps);
+    if (at < 0 || !Side.isPathOfNames(bare)) {
       return null;
     }
-    List<Expr> tests =
-        predicates(steps.get(at)).stream()
-            .flatMap(it -> Relations.conjuncts(Paths.normalized(it)).stream())
-            .toList();
     List<Expr> paths = new ArrayList<>();
-    for (Expr test : tests) {
-      int before = paths.size();
-      Expr rest =
-          moved(
-              test,
-              true,
-              path -> {
-                paths.add(path);
-                return new Expr.Variable(0, PREFIX);
-              });
-      if (paths.size() == before || Exprs.usesContextItem(rest)) {
+    List<Expr> filters = new ArrayList<>();
+    for (int step = 1; step <= at; step++) {
+      List<Expr> written = predicates(steps.get(step));
+      if (!written.stream().allMatch(Coverage::isCondition)) {
         return null;
       }
+      List<Expr> up = back(bare, at, step);
+      for (Expr test :
+          written.stream()
+              .flatMap(it -> Relations.conjuncts(Paths.normalized(it)).stream())
+              .toList()) {
+        int before = paths.size();
+        Expr rest =
+            moved(
+                test,
+                true,
+                path -> {
+                  paths.add(Paths.joined(Paths.both(up, Paths.steps(path))));
+                  return new Expr.Variable(0, PREFIX);
+                });
+        if (paths.size() == before || Exprs.usesContextItem(rest)) {
+          return null;
+        }
+        filters.add(moved(test, true, it -> copyOf(Paths.joined(Paths.both(up, Paths.steps(it))))));
+      }
     }
-    var ancestry = new Ancestry(steps, at, paths);
-    Expr isRow = Paths.call("not", STAND_IN.step(steps.getLast().position()));
-    return new Scan(
-        ancestry.rows(),
-        Paths.both(
-            tests.stream().map(it -> moved(it, true, ancestry::copyOf)).toList(), List.of(isRow)));
+    filters.add(Paths.call("not", STAND_IN.step(steps.getLast().position())));
+    return new Scan(new Ancestry(bare, at, paths).rows(), filters);
   }
 
   /**
@@ -156,24 +232,22 @@ public final class Ancestry {
             steps.subList(length, steps.size())));
   }
 
-  private Expr copyOf(Expr path) {
-    String text = Spelling.of(path);
-    Column column =
-        carried().stream().filter(it -> it.path.equals(text)).findFirst().orElseThrow().column;
+  private static Expr copyOf(Expr path) {
+    Column column = columnOf(path);
     int at = path.position();
     return new Expr.Path(at, column.step(at), column.members().getFirst().step(at));
   }
 
   /** Descendants may be as many as the rows, so of those that are alike only one is kept. */
   public List<Carried> carried() {
-    List<Carried> all = new ArrayList<>();
-    for (Expr path : paths) {
-      List<Expr> steps = Paths.steps(path);
-      Column copy = Column.of((Expr.Step) steps.getLast(), Column.Kind.REPEATED);
-      var column = new Column(nameOf(path), Column.Kind.PARTIAL, List.of(copy));
-      all.add(new Carried(Spelling.of(path), Paths.descends(steps), column));
-    }
-    return all;
+    return paths.stream()
+        .map(it -> new Carried(Spelling.of(it), Paths.descends(originOf(it).down), columnOf(it)))
+        .toList();
+  }
+
+  private static Column columnOf(Expr path) {
+    Column copy = Column.of((Expr.Step) Paths.steps(path).getLast(), Column.Kind.REPEATED);
+    return new Column(nameOf(path), Column.Kind.PARTIAL, List.of(copy));
   }
 
   /** It doesn't depend on the other paths, so a projection that has more serves the same query. */
@@ -229,9 +303,9 @@ public final class Ancestry {
   }
 
   /** Whether ancestors may lie inside one another, since no path here reaches into another's. */
-  public boolean mayNest() {
+  private boolean mayNest() {
     return !Paths.descends(toRows)
-        && paths.stream().noneMatch(it -> Paths.descends(Paths.steps(it)));
+        && paths.stream().noneMatch(it -> Paths.descends(originOf(it).down));
   }
 
   public static boolean isReserved(String name) {

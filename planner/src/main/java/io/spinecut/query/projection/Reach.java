@@ -47,6 +47,7 @@ public record Reach(String path) {
     if (!conditions.stream().allMatch(Coverage::isCondition)
         || UP.contains(last.axis())
         || last.test().name() == null
+        || mayRepeatAttribute(stored)
         || !IntStream.range(0, stored.size()).allMatch(at -> canStore(stored, at))) {
       return null;
     }
@@ -54,6 +55,22 @@ public record Reach(String path) {
         new Reach(Spelling.of(Paths.joined(stored))),
         hasStart ? all.getFirst() : new Expr.ContextItem(expr.position()),
         conditions);
+  }
+
+  /** A column has an attribute once, so the elements that have it are copied instead. */
+  private static boolean mayRepeatAttribute(List<Expr> steps) {
+    return steps.size() > 2
+        && steps.getLast() instanceof Expr.Step last
+        && last.axis() == Axis.ATTRIBUTE
+        && steps.get(steps.size() - 2) instanceof Expr.Step owner
+        && owner.axis() == Axis.CHILD
+        && steps.stream().anyMatch(it -> isFar(it) && !leadsUpToOne(it));
+  }
+
+  private static boolean leadsUpToOne(Expr expr) {
+    return expr instanceof Expr.Step step
+        && UP.contains(step.axis())
+        && (step.axis() == Axis.PARENT || step.predicates().stream().anyMatch(Reach::isEnd));
   }
 
   private static boolean isFar(Expr expr) {
@@ -160,14 +177,7 @@ public record Reach(String path) {
   }
 
   private int length() {
-    return (int)
-        steps().stream()
-            .takeWhile(it ->
-                it instanceof Expr.Step step
-                    && UP.contains(step.axis())
-                    && (step.axis() == Axis.PARENT
-                        || step.predicates().stream().anyMatch(Reach::isEnd)))
-            .count();
+    return (int) steps().stream().takeWhile(Reach::leadsUpToOne).count();
   }
 
   boolean goesUp() {

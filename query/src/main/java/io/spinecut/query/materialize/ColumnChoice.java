@@ -205,9 +205,7 @@ final class ColumnChoice {
 
   private void requireCarriable(String rows, Ancestry ancestry) {
     String ancestors = "(" + ancestry.ancestorsText() + ")";
-    if (!ancestry.mayNest()) {
-      requireApart(ancestry.ancestorsText());
-    }
+    ancestry.owners().forEach(this::requireApart);
     for (Ancestry.Carried carried : ancestry.carried()) {
       left--;
       String nodes = ancestors + "/" + carried.path();

@@ -65,7 +65,7 @@ record Listing(Projection projection) {
       return NOTHING;
     }
     if (side.ancestry() instanceof Ancestry ancestry && Ancestry.isReserved(at.path())) {
-      return cellOfAncestor("$row/" + ancestry.fromRowText(), ancestry, at);
+      return cellOfAncestor("$row/" + ancestry.fromRowText(), ancestry, ancestry.levels().getFirst(), at);
     }
     if (Ancestry.isReserved(at.path())) {
       return PRESENT;
@@ -103,7 +103,7 @@ record Listing(Projection projection) {
   }
 
   /** In the places of the rows' cells. */
-  private List<String> cellsOfStandIn(Part part, Ancestry ancestry) {
+  private List<String> cellsOfStandIn(Part part, Ancestry ancestry, Ancestry.Level level) {
     Map<String, String> cells = new LinkedHashMap<>();
     Column.all(part.columns())
         .forEach(at -> {
@@ -112,32 +112,32 @@ record Listing(Projection projection) {
                   || part.side().totalIn(at.column()) != null
                   || reachOf(part.side(), at) != null
                   || at.column().name().equals(Key.WORD_COLUMN);
-          cells.put(cell(part, at), isOwn ? NOTHING : cellOfAncestor("$row", ancestry, at));
+          cells.put(cell(part, at), isOwn ? NOTHING : cellOfAncestor("$row", ancestry, level, at));
         });
     return List.copyOf(cells.values());
   }
 
-  private String cellOfAncestor(String ancestor, Ancestry ancestry, Column.Located at) {
+  private String cellOfAncestor(String ancestor, Ancestry ancestry, Ancestry.Level level, Column.Located at) {
     return ancestry.carried().stream()
         .filter(it -> at.path().startsWith(it.column().name() + "/"))
-        .map(it -> copies(ancestor, it, projection.isXml()))
+        .map(it -> level.paths().get(it.path()) instanceof String path ? copies(ancestor, path, it, projection.isXml()) : NOTHING)
         .findFirst()
         .orElse(PRESENT);
   }
 
   /** The text of what is carried from one ancestor. */
-  private static String copies(String ancestor, Ancestry.Carried carried, boolean isXml) {
+  private static String copies(String ancestor, String path, Ancestry.Carried carried, boolean isXml) {
     String among = carried.isDistinct() ? "distinct-values(%s)" : "%s";
     Column column = carried.column().members().getFirst();
-    return "%s/(%s)".formatted(ancestor, cell(carried.path(), column, among, isXml));
+    return "%s/(%s)".formatted(ancestor, cell(path, column, among, isXml));
   }
 
   /** Of those that have nothing to carry, which may be most nodes, one stands for all. */
-  private static String standIns(Ancestry ancestry) {
-    String childless = "(%s)[empty(%s)]".formatted(ancestry.ancestorsText(), ancestry.toRowsText());
+  private static String standIns(Ancestry.Level level) {
+    String childless = "(%s)[empty(%s)]".formatted(level.nodes(), level.onward());
     String carries =
-        ancestry.carried().stream()
-            .map(it -> "exists(" + it.path() + ")")
+        level.paths().values().stream()
+            .map(it -> "exists(" + it + ")")
             .collect(Collectors.joining(" or "));
     return "%1$s[%2$s] | (%1$s[not(%2$s)])[1]".formatted(childless, carries);
   }
@@ -172,8 +172,10 @@ record Listing(Projection projection) {
           text("%s[empty(%s)]".formatted(rows, words.text()), none + ", 'b'", headOfNone, cells));
     }
     if (side.ancestry() instanceof Ancestry ancestry) {
-      String standIns = "(" + standIns(ancestry) + ")";
-      keyless.add(text(standIns, none + ", 'b'", headOfNone, cellsOfStandIn(part, ancestry)));
+      for (Ancestry.Level level : ancestry.levels()) {
+        List<String> cells = cellsOfStandIn(part, ancestry, level);
+        keyless.add(text("(" + standIns(level) + ")", none + ", 'b'", headOfNone, cells));
+      }
     }
     // A group takes the columns of its key from its first row, which a stand-in lacks.
     String first = keyless.isEmpty() ? "" : ", 'a'";

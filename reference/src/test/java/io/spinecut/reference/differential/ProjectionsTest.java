@@ -140,6 +140,7 @@ class ProjectionsTest {
         "reaches",
         "nested-loops",
         "group-spellings",
+        "filtered-steps",
         "words"
       })
   void soDoThoseOfOtherGroups(String kind) {
