@@ -1,7 +1,5 @@
 package io.spinecut.query.projection;
 
-import java.util.stream.Stream;
-import java.util.Map;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
@@ -9,8 +7,10 @@ import io.spinecut.query.projection.Relation.Scan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

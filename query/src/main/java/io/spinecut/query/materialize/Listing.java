@@ -65,7 +65,8 @@ record Listing(Projection projection) {
       return NOTHING;
     }
     if (side.ancestry() instanceof Ancestry ancestry && Ancestry.isReserved(at.path())) {
-      return cellOfAncestor("$row/" + ancestry.fromRowText(), ancestry, ancestry.levels().getFirst(), at);
+      return cellOfAncestor(
+          "$row/" + ancestry.fromRowText(), ancestry, ancestry.levels().getFirst(), at);
     }
     if (Ancestry.isReserved(at.path())) {
       return PRESENT;
@@ -117,16 +118,21 @@ record Listing(Projection projection) {
     return List.copyOf(cells.values());
   }
 
-  private String cellOfAncestor(String ancestor, Ancestry ancestry, Ancestry.Level level, Column.Located at) {
+  private String cellOfAncestor(
+      String ancestor, Ancestry ancestry, Ancestry.Level level, Column.Located at) {
     return ancestry.carried().stream()
         .filter(it -> at.path().startsWith(it.column().name() + "/"))
-        .map(it -> level.paths().get(it.path()) instanceof String path ? copies(ancestor, path, it, projection.isXml()) : NOTHING)
+        .map(it ->
+            level.paths().get(it.path()) instanceof String path
+                ? copies(ancestor, path, it, projection.isXml())
+                : NOTHING)
         .findFirst()
         .orElse(PRESENT);
   }
 
   /** The text of what is carried from one ancestor. */
-  private static String copies(String ancestor, String path, Ancestry.Carried carried, boolean isXml) {
+  private static String copies(
+      String ancestor, String path, Ancestry.Carried carried, boolean isXml) {
     String among = carried.isDistinct() ? "distinct-values(%s)" : "%s";
     Column column = carried.column().members().getFirst();
     return "%s/(%s)".formatted(ancestor, cell(path, column, among, isXml));
