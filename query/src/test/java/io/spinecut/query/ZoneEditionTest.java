@@ -10,10 +10,13 @@ import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
+import io.spinecut.query.projection.Definition;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.error.SpinecutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ZoneEditionTest {
   @Test
@@ -32,6 +35,19 @@ class ZoneEditionTest {
     assertThatThrownBy(() -> Wire.decode(older, Request::read))
         .isInstanceOfSatisfying(
             SpinecutException.class, e -> assertThat(e.code()).isEqualTo("ENGINE_MISMATCH"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "format-dateTime(t, '[H]', (), (), z)",
+        "hours-from-dateTime(adjust-dateTime-to-timezone(t, z)) + 0",
+        "xs:date(t) - xs:date(u)"
+      })
+  void noProjectionIsKeyedByAZoneOrADuration(String key) {
+    assertThatThrownBy(() -> new Definition("/json/_", key)).hasMessageContaining("time zones");
+    String groups = "for $r in /json/_ group by $k := $r/(%s) return [$k, count($r)]";
+    assertThat(Query.parse(groups.formatted(key)).wantedProjections()).isEmpty();
   }
 
   @Test

@@ -33,7 +33,10 @@ final class Coverage {
           month-from-dateTime day-from-dateTime hours-from-dateTime minutes-from-dateTime
           seconds-from-dateTime day-of-week format-date format-dateTime to-unix-time from-unix-time
           parse-ietf-date xs:string xs:boolean xs:decimal xs:double xs:float xs:integer xs:long
-          xs:int xs:date xs:dateTime json-type\
+          xs:int xs:date xs:dateTime json-type edit-distance xs:dayTimeDuration xs:yearMonthDuration
+          adjust-date-to-timezone adjust-dateTime-to-timezone timezone-from-date
+          timezone-from-dateTime years-from-duration months-from-duration days-from-duration
+          hours-from-duration minutes-from-duration seconds-from-duration\
           """);
 
   private static final Set<String> AGGREGATES =
@@ -44,7 +47,9 @@ final class Coverage {
   private static final Set<String> OF_SETS = words("min max exists empty");
 
   /** Equal instants can be written in different zones, and the first of them is shown. */
-  private static final Set<String> TIMES = words("xs:date xs:dateTime parse-ietf-date");
+  private static final Set<String> TIMES =
+      words(
+          "xs:date xs:dateTime parse-ietf-date adjust-date-to-timezone adjust-dateTime-to-timezone");
 
   private static final Set<String> CONDITIONS =
       words("not boolean exists empty true false contains starts-with ends-with matches");
@@ -237,6 +242,21 @@ final class Coverage {
   /** The path to the copies if it is a stored reach, or else the expression as it is. */
   Expr onCopies(Expr expr) {
     return reaches.getOrDefault(expr, expr);
+  }
+
+  /**
+   * A stored key has none. A zone's rules may change after the build, and arithmetic on dates or
+   * durations gives no number.
+   */
+  static boolean hasCalendarWork(Expr key) {
+    return Exprs.contains(key, new Coverage((_, _) -> null, List.of())::isCalendarWork);
+  }
+
+  private boolean isCalendarWork(Expr expr) {
+    return expr instanceof Expr.Call(_, String name, List<Expr> arguments)
+        ? name.matches("adjust-.*|.*timezone.*|xs:.*Duration")
+            || (name.startsWith("format-date") && arguments.size() > 2)
+        : expr instanceof Expr.Arithmetic && mayBeTime(expr);
   }
 
   /** Whether it is written so that, as a predicate, it neither is nor uses a position. */

@@ -62,6 +62,9 @@ public final class Side {
     if (Exprs.contains(this.key, it -> it instanceof Expr.Variable)) {
       throw Definition.refusal("the key has no variables");
     }
+    if (Coverage.hasCalendarWork(this.key)) {
+      throw Definition.refusal("the key has no time zones or durations");
+    }
   }
 
   private Side(Side like, @Nullable Ancestry ancestry, @Nullable ColumnPaths named) {
