@@ -46,8 +46,8 @@ class ZoneEditionTest {
       })
   void noProjectionIsKeyedByAZoneOrADuration(String key) {
     assertThatThrownBy(() -> new Definition("/json/_", key)).hasMessageContaining("time zones");
-    String groups = "for $r in /json/_ group by $k := $r/(%s) return [$k, count($r)]";
-    assertThat(Query.parse(groups.formatted(key)).wantedProjections()).isEmpty();
+    String groups = "for $r in /json/_ group by $k := $r/(" + key + ") return [$k, count($r)]";
+    assertThat(Query.parse(groups).wantedProjections()).isEmpty();
   }
 
   @Test
