@@ -11,7 +11,7 @@ public final class Administration {
   /**
    * What a new token may do.
    *
-   * @param role {@code read}, {@code write} or {@code admin}
+   * @param role "read", "write" or "admin"
    * @param documents a glob of those that it is for, or null for all
    * @param writes a glob of the only ones that it may change, which it may read as well
    * @param lifetime null for ever

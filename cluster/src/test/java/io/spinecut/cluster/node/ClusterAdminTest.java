@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -32,7 +31,8 @@ class ClusterAdminTest {
   /** Users ask the other coordinator. */
   private final ApiUser admin = cluster.admin("c1");
 
-  private final AtomicInteger heldTasks = new AtomicInteger();
+  private volatile boolean hasHeldATask;
+  private volatile boolean hasStoppedATask;
 
   @BeforeAll
   static void start(@TempDir Path dir) {
@@ -54,11 +54,13 @@ class ClusterAdminTest {
   private void holdTasks() {
     cluster.fault =
         (_, cancelled) -> {
-          heldTasks.incrementAndGet();
+          hasHeldATask = true;
           while (!cancelled.getAsBoolean() && !TestCluster.Fault.NONE.equals(cluster.fault)) {
             LockSupport.parkNanos(1_000_000);
           }
-          heldTasks.decrementAndGet();
+          if (cancelled.getAsBoolean()) {
+            hasStoppedATask = true;
+          }
         };
   }
 
@@ -97,7 +99,7 @@ class ClusterAdminTest {
     bo.query("same", "shared-a", "count(//a)").expect(200);
     holdTasks();
     ada.submit("same", "shared-a", "count(//r/a) + 1").expect(202);
-    await(() -> heldTasks.get() > 0);
+    await(() -> hasHeldATask);
     assertThat(listed("")).startsWith("ada same running", "bo same done");
     assertThat(listed("?user=ada")).containsExactly("ada same running");
 
@@ -107,7 +109,7 @@ class ClusterAdminTest {
     admin.delete(QUERIES + "/same?user=ada").expect(200);
     assertThat(listed("")).startsWith("ada same cancelled", "bo same done");
     assertThat(ada.get("/v1/queries/same?wait=60000").body()).contains("QUERY_CANCELLED");
-    await(() -> heldTasks.get() == 0);
+    await(() -> hasStoppedATask);
     assertThat(auditLines())
         .anyMatch(it -> it.contains("DELETE " + QUERIES) && it.contains("\"owner\":\"ada\""))
         .anyMatch(it -> it.contains("GET " + QUERIES));
@@ -178,6 +180,23 @@ class ClusterAdminTest {
     wide.get(upload).expect(200);
     narrow.get(upload).expect(404);
     assertThat(narrow.query("all", "secret", "count(//a)").answer()).isEqualTo("1");
+  }
+
+  @Test
+  void onlyItsOwnerFollowsAQueryUpAndNotAfterARemoval() {
+    admin.ingest("passing", "<r><a/></r>");
+    ApiUser ida = holderOf(create(Map.of("user", "ida", "role", "read", "documents", "passing")));
+    var query = Map.of("document", "passing", "query", "//a");
+    ida.put("/v1/queries/rows?wait=60000&hold=true", query).expect(200);
+    String path = "/v1/queries/rows/follow-up";
+    var count = Map.of("query", "count(//*)");
+    assertThat(ida.post(path, count).answer()).isEqualTo("2");
+    assertThat(admin.post(path, count).refusal(404)).isEqualTo("NO_SUCH_QUERY");
+    assertThat(admin.get("/v1/queries/rows/parameters").refusal(404)).isEqualTo("NO_SUCH_QUERY");
+    ida.post(path, Map.of("query", "count(doc('secret')//a)")).expect(400);
+    ida.post(path, Map.of("query", "delete nodes //a")).expect(400);
+    admin.remove("/v1/documents/passing").expect(200);
+    ida.post(path, count).expect(404);
   }
 
   @Test

@@ -196,6 +196,13 @@ final class RemoteFilesTest {
     assertThat(read("s3://data/*.csv")).startsWith("SOURCE_CHANGED");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"_SUCCESS", "day=1/.part-0.csv.crc", "_committed_17"})
+  void aGlobPassesOverAJobsMarker(String key) {
+    server.replyWith(_ -> page(key, 0, "<IsTruncated>false</IsTruncated>"));
+    assertThat(read("s3://data/")).startsWith("NO_SUCH_SOURCE");
+  }
+
   @Test
   void anEncodingThatCannotBeUnpackedIsNamed() {
     server.replyWith(it -> file(it, TEXT, TAG + "\r\nContent-Encoding: br"));
