@@ -21,3 +21,9 @@ The last chunk is in the first wave, since keys often rise along a document.
 ## What it costs
 
 One more round, in which each worker has a few tasks. So it takes 480 chunks, and 40 for each worker. **A sorted look-up pays that round for nothing,** since its first wave fills no list. Nothing tells it from a rare filter beforehand.
+
+## What it gained
+
+On 4.2 GB of `phylogenies`, which is just past the threshold, `largest-clades-of-a-mutation` went from 354 task ms a GB to 255, with the same answer. Those are medians of one thread's CPU time, with both builds side by side for 50 s.
+On 100 MB, with no cutoff, the two builds take 388 and 375. Ranking and reading rows are now a tenth of it, and its filter two thirds.
+No other form was timed at that size, and the wait for the extra round wasn't measured on a cluster.

@@ -54,7 +54,7 @@ A gain is put down to a change where a form hardly runs the others. Those marked
 It belongs to one call, and not to the cached plan, which a query on another version may share.
 
 **The cutoff was taken out again,** after these figures. That a task is a pure function is one of the design's fixed invariants, and a gain doesn't lift it. We found no wrong answer from it. So top tens have lost most of the gain above, and the mix's figures include it.
-Its code is in 30ce3005. A pure form would get its cutoff with the task's input, from a first wave of tasks or from the tiles' ranges.
+Its code is in 30ce3005. [A pure form](a-cutoff-for-top-tens.md) now gets its cutoff with the task's input, from a first wave of tasks.
 
 **Chains.** Six forms on a chain and on a balanced tree, each of 150,000 records with nested members, took 0.74 to 1.06 of their time before*. The chain's are 0.5 to 0.9 of the balanced tree's, but for a top ten by a count of descendants: 2.3, where it was 2.1.
 At first `max(//a/sum(a/m/k/v))` got 1.25 times dearer on the chain. A summary went down the path from the tile's roots, and the sink then did it all again. Totals on roots now share the whole column.
