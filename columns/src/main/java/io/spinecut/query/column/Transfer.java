@@ -173,7 +173,7 @@ public abstract class Transfer {
         return from.count(sources) == to.count(targets);
       }
 
-      /** A target's place among the sources tells which is its own. */
+      // A target's place among the sources tells which is its own.
       @Override
       Integers rearrange(Integers values, Selection sources, Selection targets) {
         int[] taken = to.ints();
@@ -209,7 +209,7 @@ public abstract class Transfer {
         return to.count(targets) == 1;
       }
 
-      /** A target's own source is the nearest one at its depth. */
+      // A target's own source is the nearest one at its depth.
       @Override
       Integers rearrange(Integers values, Selection sources, Selection targets) {
         char[] depths = shape.depths();

@@ -196,7 +196,6 @@ public final class Scratch {
     return stack;
   }
 
-  /** The same, with room for a level a row. */
   /** An array of at least so many bytes for strings: one that was given back, if that fits. */
   public byte[] text(int length) {
     return texts.pollLast() instanceof byte[] kept && kept.length >= length
@@ -211,6 +210,7 @@ public final class Scratch {
     }
   }
 
+  /** The same, with room for a level a row. */
   int[] intStack() {
     return intStack;
   }
