@@ -36,16 +36,23 @@ public final class Output {
     if (count > buffer.length - length) {
       drain();
     }
-    int ascii = 0;
-    for (; count <= buffer.length && ascii < count && text.charAt(ascii) < 128; ascii++) {
-      buffer[length + ascii] = (byte) text.charAt(ascii);
-    }
-    if (ascii == count) {
+    if (count <= buffer.length && copyIfAscii(text, buffer, length)) {
       length += count;
       return this;
     }
     byte[] utf8 = text.getBytes(UTF_8);
     return write(utf8, 0, utf8.length);
+  }
+
+  /** If it isn't, the bytes mean nothing. A loop with one exit is several times faster. */
+  private static boolean copyIfAscii(String text, byte[] to, int start) {
+    int bits = 0;
+    for (int at = 0, count = text.length(); at < count; at++) {
+      char next = text.charAt(at);
+      bits |= next;
+      to[start + at] = (byte) next;
+    }
+    return bits < 128;
   }
 
   /** Writes some bytes as they are. */

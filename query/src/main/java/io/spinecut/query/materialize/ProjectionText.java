@@ -21,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  * projection's root. Stretches can be spelled apart, since each needs only the row before it.
  */
 public final class ProjectionText {
-  /** A column, with the index of its cell. */
-  private record Field(Column column, int cell, List<Field> members) {}
+  /**
+   * A column, with the index of its cell.
+   *
+   * @param lead what goes before its value in JSON: a comma, its name and a colon
+   */
+  private record Field(Column column, int cell, Slice lead, List<Field> members) {}
 
   /** The columns of one side's rows and of its key, and whether it has a level for a value. */
   private record Fields(List<Field> row, List<Field> key, boolean counts) {}
@@ -92,6 +96,7 @@ public final class ProjectionText {
                 listing
                     .cells(part)
                     .indexOf(listing.cell(part, new Column.Located(prefix + it.step(), it))),
+                Slice.of(",\"" + it.name() + "\":"),
                 fields(listing, part, prefix + it.step() + "/", it.members())))
         .toList();
   }
@@ -289,7 +294,7 @@ public final class ProjectionText {
     for (Field field : fields) {
       boolean isWord = field.column.kind() == Column.Kind.WORD;
       if (valueOf(field) instanceof Slice value && (isWord || value.end() > value.start())) {
-        out.write(any ? ",\"" : "\"").write(field.column.name()).write("\":");
+        out.write(field.lead.bytes(), field.lead.start() + (any ? 0 : 1), field.lead.end());
         if (isWord) {
           JsonWriter.writeString(value, out);
         } else if (field.column.kind() == Column.Kind.PARTIAL

@@ -142,6 +142,10 @@ public final class Serialization extends TextScan<byte[], Texts> {
     Slice scope = new Slice();
     IntFunction<byte[]> write =
         row -> {
+          if (declaring == Declaring.NOTHING
+              && subtrees.textBelow(ranks[row], player) instanceof byte[] text) {
+            return text;
+          }
           scopes.read(row, scope);
           byte[] recording = subtrees.below(ranks[row], inHole, scope);
           return player.play(

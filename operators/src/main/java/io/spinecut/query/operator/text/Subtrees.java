@@ -1,5 +1,8 @@
 package io.spinecut.query.operator.text;
 
+import io.spinecut.tree.DocumentVisitor;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import io.spinecut.query.kernel.Searches;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.tree.Label;
@@ -39,6 +42,9 @@ final class Subtrees {
   /** By the codes of the labels, once they are met. */
   private final byte[][] openings;
 
+  private final Label[] written;
+  private final Deque<Label> open = new ArrayDeque<>();
+
   /** Where the last recording ended, and so near where the next most often starts. */
   private int afterLast;
 
@@ -56,6 +62,7 @@ final class Subtrees {
     codes = new int[room];
     labels = tile.labels(codes);
     openings = new byte[labels.size()][];
+    written = new Label[labels.size()];
     values = tile.value(ROWS);
     valued = new long[Bits.words(room)];
     if (values != null) {
@@ -88,8 +95,59 @@ final class Subtrees {
    * The subtree of the node with a {@linkplain Tile#rank rank}, which declares its {@code scope}.
    */
   byte[] below(long rank, byte[] inHole, Slice scope) {
-    int row = Searches.lastAtMost(ranks, tile.rows(), rank, Math.min(afterLast, tile.rows() - 1));
+    int row = rowOf(rank);
     return recording(row, tile.rows(), depths[row], inHole, scope);
+  }
+
+  private int rowOf(long rank) {
+    return Searches.lastAtMost(ranks, tile.rows(), rank, Math.min(afterLast, tile.rows() - 1));
+  }
+
+  /**
+   * What the player would make of {@link #below} for an element that declares nothing, without the
+   * recording. Null unless each row of the subtree is a whole node.
+   */
+  byte @Nullable [] textBelow(long rank, Recording.Player player) {
+    int first = rowOf(rank);
+    int past = first;
+    for (; past < tile.rows() && (past == first || depths[past] > depths[first]); past++) {
+      NodeKind kind = labelOf(past).kind();
+      if (!kind.isNode() || kind == NodeKind.HOLE || kind == NodeKind.DOCUMENT) {
+        return null;
+      }
+    }
+    DocumentVisitor writer = player.begin(labelOf(first));
+    for (int row = first; row < past; row++) {
+      Label label = labelOf(row);
+      if (values != null && Bits.get(valued, row)) {
+        values.read(row, value);
+      } else {
+        value.clear();
+      }
+      if (label.kind() == NodeKind.ATTRIBUTE) {
+        writer.attribute(label.name(), value);
+      } else {
+        writer.open(label);
+        writer.content(value);
+      }
+      open.push(label);
+      int staying = row + 1 < past ? depths[row + 1] - depths[first] : 0;
+      while (open.size() > staying) {
+        Label closed = open.pop();
+        if (closed.kind() != NodeKind.ATTRIBUTE) {
+          writer.close(closed);
+        }
+      }
+    }
+    afterLast = past;
+    return player.end();
+  }
+
+  private Label labelOf(int row) {
+    if (written[codes[row]] == null) {
+      written[codes[row]] = reading.apply(labels.get(codes[row]));
+    }
+    return written[codes[row]];
   }
 
   /** Some rows, each with the closes that follow it, until no node is open below a depth. */
@@ -99,13 +157,13 @@ final class Subtrees {
         row < to && (row == from || depths[row] > depth) && recording.size() < mostBytes;
         row++) {
       Label label = labels.get(codes[row]);
-      int open = depths[row];
+      int levels = depths[row];
       if (label.kind().isNode()) {
         if (openings[codes[row]] == null) {
           openings[codes[row]] = Recording.opening(reading.apply(label));
         }
         recording.open(openings[codes[row]]);
-        open++;
+        levels++;
       }
       if (row == from && scope != null && label.kind() == NodeKind.ELEMENT) {
         recording.add(scope);
@@ -118,7 +176,7 @@ final class Subtrees {
         values.read(row, value);
         recording.add(value);
       }
-      for (; open > Math.max(depths[row + 1], depth); open--) {
+      for (; levels > Math.max(depths[row + 1], depth); levels--) {
         recording.close();
       }
     }
