@@ -3,7 +3,7 @@
 ## The problem
 
 [On 30 workers of one core](where-the-time-goes-with-cheap-builds.md), the three projections of a new version of `certificates` took 115 to 135 s with no load, and builds took up to 479 s in a busy first hour.
-Until they are ready, that document's keyed queries take 2 to 10 s. We wanted 10 s at 1 GB a core, and less CPU for all three than for the ingest. **We missed the first, and came near the second.**
+Until they are ready, that document's keyed queries take 2 to 10 s. We wanted 10 s at 1 GB a core, and less CPU for all three than for the ingest. **We missed both, though these three now cost about one ingest.**
 
 All figures here are from four workers, each pinned to one core with a heap of 512 MB, and 2 GB of `certificates`. The host had 32 vCPUs and a load of about 50.
 The coordinators shared those cores and a fifth. "Before" is 1e1633d1. Nothing here was run on a cluster.
@@ -54,6 +54,23 @@ Without compiling, the three cost 25 CPU s a GB where they cost 35. An ingest to
 The narrow two gain little at this size, since their runs are too few for a round of merges, and their lightly packed blocks then cross the network.
 
 A row of the join still costs 5.6 µs, against the 0.6 that we had reckoned for sorting alone. The profile is flat: nothing in it has more than a sixth.
+
+## Wide rows
+
+Those three are narrow. Two wide ones, each once, in a process that had built them before:
+
+| Projection | Source | Workers' CPU s a GB, without compiling | Of that, in the passes |
+|---|---|---|---|
+| the guess of `certificates` with twelve columns | 2 GB | 20 | 7 |
+| `/json/_[lines]` of `insurance-claims`, by `member/id` | 0.4 GB | 37 | 22 |
+
+So with its guesses, a document's projections still cost several ingests.
+
+`lines` is a list of objects, which is copied whole. Half of those passes' samples lie under the check of a text's length, which looked like a second serialization. It is the only one: the text is kept for the cell.
+It was recorded and then replayed. A subtree with no hole and no long text is now written straight from its tile, which took that step from 89 samples to 64, though the second run shared its cores.
+We also gave the spelling its names as bytes, and strings a loop with one exit. Those two weren't timed.
+
+**The cure would be to copy only the paths that queries read** below a list or a repeated member. A definition's paths end at a list, and no kind of column is both repeated and partial, so that wasn't built.
 
 ## More workers
 

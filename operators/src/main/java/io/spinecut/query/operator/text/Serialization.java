@@ -53,12 +53,24 @@ public final class Serialization extends TextScan<byte[], Texts> {
   private final UnquotedStrings unquoted;
   private final Declaring declaring;
 
+  /** Whether subtrees are written whole where they can be. That is quadratic if they nest. */
+  private final boolean isDirect;
+
   /**
    * @param wanted elements, or the document node
    * @param mostBytes a text that is longer than this is right only so far
    */
   public Serialization(
       Operator<long[]> wanted, int mostBytes, UnquotedStrings unquoted, Declaring declaring) {
+    this(wanted, mostBytes, unquoted, declaring, false);
+  }
+
+  private Serialization(
+      Operator<long[]> wanted,
+      int mostBytes,
+      UnquotedStrings unquoted,
+      Declaring declaring,
+      boolean isDirect) {
     super(
         "serialization",
         declaring == Declaring.ITS_SCOPE_AND_A_DEFAULT
@@ -75,11 +87,13 @@ public final class Serialization extends TextScan<byte[], Texts> {
     this.mostRecorded = Recording.GROWTH * (mostBytes + 1);
     this.unquoted = unquoted;
     this.declaring = declaring;
+    this.isDirect = isDirect;
   }
 
   /**
    * The whole text of the wanted rows, up to {@code mostBytes}.
    *
+   * @param wanted none of them is inside another
    * @param test is passed by each of those
    */
   public static Operator<Texts> of(
@@ -98,7 +112,7 @@ public final class Serialization extends TextScan<byte[], Texts> {
     Operator<long[]> parents = Nodes.parents(test);
     return Strings.choose(
         parents,
-        new Serialization(Logic.and(wanted, parents), mostBytes, unquoted, declaring),
+        new Serialization(Logic.and(wanted, parents), mostBytes, unquoted, declaring, true),
         new LeafSerialization(
             Logic.and(wanted, Logic.not(parents)), Nodes.ownValue(test), unquoted));
   }
@@ -142,8 +156,7 @@ public final class Serialization extends TextScan<byte[], Texts> {
     Slice scope = new Slice();
     IntFunction<byte[]> write =
         row -> {
-          if (declaring == Declaring.NOTHING
-              && subtrees.textBelow(ranks[row], player) instanceof byte[] text) {
+          if (isDirect && subtrees.textBelow(ranks[row], player) instanceof byte[] text) {
             return text;
           }
           scopes.read(row, scope);

@@ -1,10 +1,8 @@
 package io.spinecut.query.operator.text;
 
-import io.spinecut.tree.DocumentVisitor;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import io.spinecut.query.kernel.Searches;
 import io.spinecut.query.kernel.Utf8;
+import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
@@ -14,6 +12,8 @@ import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +112,7 @@ final class Subtrees {
     int past = first;
     for (; past < tile.rows() && (past == first || depths[past] > depths[first]); past++) {
       NodeKind kind = labelOf(past).kind();
-      if (!kind.isNode() || kind == NodeKind.HOLE || kind == NodeKind.DOCUMENT) {
+      if (!kind.isNode() || kind == NodeKind.DOCUMENT) {
         return null;
       }
     }
