@@ -32,6 +32,9 @@ final class Hedging {
   /** Tasks that take this many times their worker's usual time are not just sharing their cores. */
   private static final double SICK_FACTOR = 3;
 
+  /** No worker is this many times slower than another, so such a call has lost its place in line. */
+  private static final int FAR_BEHIND = 8;
+
   private static final int LEAST_SAMPLE = 3;
 
   /** A background task is taken for stuck after this many times {@link HedgePolicy#giveUp}. */
@@ -172,13 +175,17 @@ final class Hedging {
         && isOverdue(call, now);
   }
 
-  /** Whether it stands in line for a superstep that most workers have ended. */
+  /**
+   * Whether it stands in line for a superstep that most workers have ended, or that one has ended
+   * in a fraction of the time.
+   */
   static boolean needsHurrying(Call call, long now) {
-    return isPastMedian(call, now)
-        && call.first
+    return call.first
         && !call.hurried
         && call.share.worker.busy
-        && !call.run.job.background;
+        && !call.run.job.background
+        && (isPastMedian(call, now)
+            || (now - call.sentNanos) / FAR_BEHIND > call.run.quickestNanos);
   }
 
   /**

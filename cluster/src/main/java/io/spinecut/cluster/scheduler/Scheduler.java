@@ -310,6 +310,9 @@ public final class Scheduler {
     run.warmCopies.add(slot.chunk, share.worker);
     if (call.first && call.awaited == 0) {
       run.completedFirstCalls++;
+      if (2L * call.slots.size() * run.firstCalls >= run.slots.length) {
+        run.quickestNanos = Math.min(run.quickestNanos, now - call.sentNanos);
+      }
       if (run.median == null && 2 * run.completedFirstCalls >= run.firstCalls) {
         run.median = SuperstepRun.Median.of(call, now);
       }

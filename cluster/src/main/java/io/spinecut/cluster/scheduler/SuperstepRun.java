@@ -74,6 +74,9 @@ public final class SuperstepRun {
   int firstCalls;
   int completedFirstCalls;
 
+  /** The time of the first call to complete a usual share of the tasks. */
+  long quickestNanos = Long.MAX_VALUE;
+
   /** Null until half of the first calls have completed. */
   @Nullable Median median;
 

@@ -62,6 +62,16 @@ class SchedulerTest {
     assertThat(query.waitMillis()).isLessThan(120);
   }
 
+  @Test
+  void soDoesOneThatAFewHaveEndedInAFractionOfTheTime() {
+    for (int older = 0; older < 8; older++) {
+      cluster.submit(older, withOneCopy(6, 50, 5 * MILLIS), 1);
+    }
+    SimulatedQuery query = cluster.submit(MILLIS, withOneCopy(8, 20, 2 * MILLIS), 1);
+    cluster.runToEnd();
+    assertThat(query.waitMillis()).isLessThan(600);
+  }
+
   private static Document withOneCopy(int workers, int chunksEach, long taskNanos) {
     long[] costs = new long[workers * chunksEach];
     Arrays.fill(costs, taskNanos);
