@@ -47,6 +47,18 @@ The p99 moves by 5% with any change of the schedule. The model doesn't spoil mer
 
 With three workers, helping one uses up the budget of a quarter of the tasks, which we take to be why the 90% is worse. The last row pays for the margin.
 
+## A rush
+
+250 users asked 40 queries a second, one in ten a large grouping, of ten nodes on four cores. One more asked a light filter each second, which took 0.1 to 0.2 s when calm. Each figure is one real run, and the build before these changes was not run.
+
+| A call in line is told to go first | His worst wait | A refusal's median; worst |
+|---|---|---|
+| once it is overdue by the median call | 3.7 s, 9.5 s | 0.5, 0.6 s; 4.4, 5.2 s |
+| or once another worker has ended in an eighth of the time | 3.8 s, 1.5 s | 0.9, 0.7 s; 4.1, 6.4 s |
+
+In the wait of 9.5 s two workers had ended within 54 ms. The other three left the call in line, so no median formed, hence the second rule. **The aim of five times the calm wait is still missed,** and he was refused three times in two of the runs.
+In the waits of 3.7 and 3.8 s all five workers were late. We suspect that starved cores made his tasks look heavy everywhere. Judging them by CPU time, or by the coordinator's prediction, is the next step.
+
 ## Small documents
 
 A pass called every worker that preferred one of its chunks. A greedy set cover now chooses fewer, where 64 or more hold them and each thread would have under a million rows. Mean waits on 240 workers:

@@ -32,7 +32,9 @@ final class Hedging {
   /** Tasks that take this many times their worker's usual time are not just sharing their cores. */
   private static final double SICK_FACTOR = 3;
 
-  /** No worker is this many times slower than another, so such a call has lost its place in line. */
+  /**
+   * No worker is this many times slower than another, so such a call has lost its place in line.
+   */
   private static final int FAR_BEHIND = 8;
 
   private static final int LEAST_SAMPLE = 3;
