@@ -9,9 +9,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A count or a sum over a row's descendants, ancestors or predecessors, such as {@code
- * count(.//reply)}, which a projection stores as a column. A build computes it for every row, so no
- * query meets an error there that the build hasn't.
+ * A count or a sum over a row's descendants, ancestors or predecessors, or over the items of its
+ * lists, such as {@code count(.//reply)}, which a projection stores as a column. A build computes
+ * it for every row, so no query meets an error there that the build hasn't.
  *
  * @param path from a row
  */
@@ -43,12 +43,18 @@ public record Total(String function, String path) {
         all.getFirst() instanceof Expr.Variable || all.getFirst() instanceof Expr.ContextItem;
     List<Expr> steps = all.subList(hasStart ? 1 : 0, all.size());
     if (!steps.stream().allMatch(it -> isPlain(it, NEAR) || isPlain(it, FAR))
-        || steps.stream().noneMatch(it -> isPlain(it, FAR))) {
+        || !(steps.stream().anyMatch(it -> isPlain(it, FAR)) || goesThroughList(steps))) {
       return null;
     }
     return new Use(
         new Total(name, Spelling.of(Paths.joined(steps))),
         hasStart ? all.getFirst() : new Expr.ContextItem(at));
+  }
+
+  /** The list would otherwise be copied whole, which is dear to build. */
+  private static boolean goesThroughList(List<Expr> steps) {
+    return steps.stream().allMatch(Paths::goesDown)
+        && steps.stream().anyMatch(it -> "_".equals(((Expr.Step) it).test().name()));
   }
 
   private static boolean isPlain(Expr expr, Set<Axis> axes) {

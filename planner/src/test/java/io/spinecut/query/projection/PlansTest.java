@@ -64,6 +64,7 @@ class PlansTest {
           for $p in //p[../@n > 1] group by $k := $p//u return $k ~ //p[../@n] ~ .//u
           for $t in /a/t, $p in $t/p group by $k := $t/@u return sum($p/n) ~ /a/t/p[n] ~ ../@u
           for $t in //t[n > 1] group by $k := $t/@u return count(distinct-values($t/p[ok]/@v)) ~ //t[n], //t/p[ok][../n] ~ @u, [../@u, distinct-values(@v)]
+          for $p in /json/_ group by $k := $p/u return sum($p/l/_/n) ~ /json/_[sum(l/_/n)] ~ u
           count(//p[o/a][ref = //q[b]/@id]) ~ //p[o/a], //q[b] ~ ref, @id
           """)
   void aQueryWantsItsRowsByItsKey(String query, String rows, String key) {
