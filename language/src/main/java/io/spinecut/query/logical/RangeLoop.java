@@ -352,7 +352,7 @@ public record RangeLoop(
     if (test instanceof Expr.And(_, Expr left, Expr right)) {
       List<Expr> others = new ArrayList<>(takeBounds(left, isPosition, isLimit, bounds));
       others.addAll(takeBounds(right, isPosition, isLimit, bounds));
-      return others;
+      return List.copyOf(others);
     }
     if (!(test
         instanceof Expr.Comparison(_, Relation written, boolean general, Expr left, Expr right))) {

@@ -133,9 +133,17 @@ public final class Parser {
     }
     functions.forEach(function -> checkDepth(function.body(), 0));
     checkDepth(body, 0);
-    Program program =
-        new Program(List.copyOf(functions), body)
-            .map(new RangeVariables(source, this::mayDraw)::inlined);
+    var written = new Program(List.copyOf(functions), body);
+    // A leading slash starts in the context item's document.
+    boolean rootsDiffer = written.contains(Expr.Documents.class::isInstance);
+    var ranges =
+        new RangeVariables(
+            source,
+            it ->
+                Exprs.usesContextItem(it)
+                    || mayDraw(it)
+                    || (rootsDiffer && Exprs.contains(it, Expr.Root.class::isInstance)));
+    Program program = written.map(ranges::inlined);
     NaturalKeyUses.check(source, program);
     return IndirectDefaults.apply(program);
   }

@@ -29,13 +29,13 @@ final class RangeVariables {
   private static final int MOST_COPIED = 20_000;
 
   private final Source source;
-  private final Predicate<Expr> mayDraw;
+  private final Predicate<Expr> dependsOnPlace;
   private int copied;
 
-  /** An expression that may call {@code random} is never copied. */
-  RangeVariables(Source source, Predicate<Expr> mayDraw) {
+  /** The test finds the expressions that may have another value elsewhere in the query. */
+  RangeVariables(Source source, Predicate<Expr> dependsOnPlace) {
     this.source = source;
-    this.mayDraw = mayDraw;
+    this.dependsOnPlace = dependsOnPlace;
   }
 
   Expr inlined(Expr body) {
@@ -55,8 +55,7 @@ final class RangeVariables {
       if (clause instanceof Clause.Let(_, String name, Expr value)
           && RangeLoop.of(value) instanceof RangeLoop range
           && !Collections.disjoint(range.usedByBounds(), counters)
-          && !Exprs.usesContextItem(value)
-          && !mayDraw.test(value)) {
+          && !dependsOnPlace.test(value)) {
         if (name.endsWith(AS_RANGE)) {
           clause = rest.clauses().getFirst();
           name = clause.binds().getFirst();
