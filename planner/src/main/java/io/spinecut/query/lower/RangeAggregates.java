@@ -129,7 +129,7 @@ final class RangeAggregates {
               var _ = context.compilation().withdrawChecks(checks);
               return usual.get();
             },
-            usual::get);
+            () -> usual.get());
   }
 
   private @Nullable Value total(String function) {
