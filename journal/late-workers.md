@@ -47,6 +47,9 @@ The p99 moves by 5% with any change of the schedule. The model doesn't spoil mer
 
 With three workers, helping one uses up the budget of a quarter of the tasks, which we take to be why the 90% is worse. The last row pays for the margin.
 
+**On 30 real machines the typical pass shows little gain.** One settled run of set 10, at about 63fcc257, had half of its workers end after 32 ms, 90% after 50 and the last after 66. The 27, 50 and 70 above were of other sets and machines.
+It sent 10% of its tasks twice, 16 a query as `hedgedTasks`, and 21 of 1,262 supersteps were second waves. So the model lacks something: real help takes longer to end than simulated. Timing the helpers' calls is the next step.
+
 ## A rush
 
 250 users asked 40 queries a second, one in ten a large grouping, of ten nodes on four cores. One more asked a light filter each second, which took 0.1 to 0.2 s when calm. Each figure is one real run, and the build before these changes was not run.

@@ -27,6 +27,8 @@ The Python client connects anew for each request. That is left too.
 "Parsing and combining" also holds all that comes before the first pass is prepared. [Plans are kept by form](the-planner.md), but by each coordinator for itself. A first query that reads a projection is planned four times:
 accepted and planned for the document, and again for the projection. Then its manifest and placement are fetched. With five coordinators and 30 to 90 forms, most queries of a rare form are a first, and the rare forms set the p99.
 
+On 30 machines, before this change, the queries of a settled run of set 10 that read a projection spent 7 ms outside their passes at the median, 35 at the 90th percentile and 74 at the 99th. The others spent 6, 15 and 43.
+
 | Option | Verdict |
 |---|---|
 | Skip the plan for the document | its errors must be the query's, whatever is read |
