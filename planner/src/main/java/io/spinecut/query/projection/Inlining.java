@@ -140,15 +140,16 @@ final class Inlining {
             || Exprs.contains(
                 ungrouped,
                 it ->
-                    Relations.equated(it).stream()
-                        .anyMatch(two -> isVariable(two.getFirst(), name)));
+                    Relations.equated(it).stream().anyMatch(two -> startsAt(two.getFirst(), name)));
     return isEvaluated && uses == count(ungrouped, it -> isVariable(it, name));
   }
 
   private static boolean startsAt(Expr expr, String name) {
-    return expr instanceof Expr.Filter filter
-        ? startsAt(filter.base(), name)
-        : isVariable(expr, name);
+    return switch (expr) {
+      case Expr.Filter filter -> startsAt(filter.base(), name);
+      case Expr.Path path -> startsAt(path.left(), name);
+      default -> isVariable(expr, name);
+    };
   }
 
   private static boolean isVariable(Expr expr, String name) {
