@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * condition still meets exactly the rows that it meets in the query.
  */
 public final class ProjectionRewrite {
-  private final Projection projection;
   private final Routes routes;
   private final Coverage coverage;
 
@@ -59,7 +58,6 @@ public final class ProjectionRewrite {
   private boolean usesKey;
 
   private ProjectionRewrite(Projection projection, List<Part> parts, int at) {
-    this.projection = projection;
     this.parts = parts;
     routes = new Routes(projection, at);
     coverage = new Coverage(this::read, List.of(routes.toHolder()));

@@ -24,14 +24,6 @@ record KeySurvey(int numbers, int respelled, boolean isJoinable) {
   private static final String PLAIN_TIME =
       "^[0-9]{4}-[0-9]{2}-[0-9]{2}([T ]([01][0-9]|2[0-3]):[0-5][0-9]:[0-5][0-9](\\.[0-9]{1,9})?Z?)?$";
 
-  /** The keys with zeros for their digits, or "" for one that is no plain time. */
-  private static final String FORMS =
-      """
-      for $row in (%s) let $key := %s where exists($key)
-      group by $form := if (matches($key, '%s')) then translate($key, '123456789', '000000000') else ''
-      return $form\
-      """;
-
   private static final Set<String> SCALARS = Set.of("string", "number", "boolean");
 
   /** Their number, and the size of the largest that has a key. */
@@ -130,7 +122,14 @@ record KeySurvey(int numbers, int respelled, boolean isJoinable) {
   private static boolean areTimesOfOneForm(List<Keyed> sides, boolean isXml, Inquirer inquirer) {
     Set<String> forms = new HashSet<>();
     for (Keyed side : sides) {
-      String query = FORMS.formatted(side.rows, Listing.writtenKey(side.key, isXml), PLAIN_TIME);
+      // Each key with zeros for its digits, or "" if it is no plain time.
+      String query =
+          """
+          for $row in (%s) let $key := %s where exists($key)
+          group by $form := if (matches($key, '%s')) then translate($key, '123456789', '000000000') else ''
+          return $form\
+          """
+              .formatted(side.rows, Listing.writtenKey(side.key, isXml), PLAIN_TIME);
       inquirer.rows(query).forEach(it -> forms.add(it.getFirst()));
     }
     return forms.size() == 1 && !forms.contains("");
