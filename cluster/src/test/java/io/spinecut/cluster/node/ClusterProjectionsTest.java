@@ -142,8 +142,14 @@ class ClusterProjectionsTest {
 
   @Test
   void soAreDistinctValuesWithinGroupsThoughAnArrayInAnArrayLeavesNamesInDoubt() {
-    String record = "{\"user\":\"u%d\",\"at\":[[1,2]],\"tags\":[\"t%d\",\"t%d\"]}";
-    store("tagged", "jsonl", lines(60_000, at -> record.formatted(at % 3, at % 9_973, at % 7)));
+    store(
+        "tagged",
+        "jsonl",
+        lines(
+            60_000,
+            at ->
+                "{\"user\":\"u%d\",\"at\":[[1,2]],\"tags\":[\"t%d\",\"t%d\"]}"
+                    .formatted(at % 3, at % 9_973, at % 7)));
     String id =
         add("tagged", "/json/_[.], /json/_/tags/_", "user, [../../user, distinct-values(.)]")
             .path("id")
