@@ -44,8 +44,14 @@ public final class FollowUps {
     }
     QueryVersions held =
         catalog.resolveAgain(entry.getUser(), QueryVersions.of(entry), Leases.LEASE);
-    Query.Result result =
-        queries.answerUnrecorded(entry.getUser(), held.own(), query, page, abandoned);
-    return AnswerJson.encode(result.answer()).toStringUtf8();
+    try {
+      Query.Result result =
+          queries.answerUnrecorded(entry.getUser(), held.own(), query, page, abandoned);
+      return AnswerJson.encode(result.answer()).toStringUtf8();
+    } finally {
+      // A purge may have expired the query meanwhile, and an answer or an error would show its
+      // data.
+      var _ = find(entry.getUser(), entry.getId());
+    }
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -163,6 +164,33 @@ class ClusterPurgeTest {
     assertThat(search.in(cluster.dir)).isEmpty();
     user.get("/v1/queries/removed").expect(410);
     assertThat(user.ingest("removed", "<r/>").path("version").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void aFollowUpThatAPurgeOvertakesShowsNothing() {
+    user.ingest("followed", "<r><a>secret</a></r>");
+    var listing = Map.of("document", "followed", "query", "//a");
+    user.put("/v1/queries/followed?wait=60000&hold=true", listing).expect(200);
+    user.ingest("followed", "<r/>");
+    var purged = new CompletableFuture<Void>();
+    var begun = new CompletableFuture<Void>();
+    cluster.fault =
+        (_, _) -> {
+          begun.complete(null);
+          purged.join();
+        };
+    var asked = Map.of("query", "string(//a)");
+    var reply =
+        CompletableFuture.supplyAsync(() -> user.post("/v1/queries/followed/follow-up", asked));
+    try {
+      begun.join();
+      assertThat(purge("followed")).isEmpty();
+    } finally {
+      cluster.fault = TestCluster.Fault.NONE;
+      purged.complete(null);
+    }
+
+    assertThat(reply.join().refusal(410)).isEqualTo("QUERY_EXPIRED");
   }
 
   @Test

@@ -85,7 +85,18 @@ final class DeepEquality {
   }
 
   private static Atom ofLeaf(Context rows, Value.Nodes self, Text kind) {
-    return ofParts(rows, kind, NodeFunctions.name(self, false), Atoms.valueOf(rows, self).text());
+    Text name = NodeFunctions.name(self, false);
+    // Only an element's serialization tells which namespace a prefix stands for.
+    var hasPrefix =
+        RowFunctions.test(
+            "has a declared prefix",
+            List.of(name.whole(rows)),
+            row -> row.text(0).contains(":") && !row.text(0).startsWith("xml:"));
+    rows.check(
+        Mask.of(hasPrefix),
+        "UNSUPPORTED",
+        "deep-equal takes no attribute with a prefix by itself: compare their elements, or their values");
+    return ofParts(rows, kind, name, Atoms.valueOf(rows, self).text());
   }
 
   /** A JSON value is the same as an atom of its type, and XML's values are strings. */
