@@ -21,11 +21,7 @@ public final class FollowUps {
 
   /** Refuses one that is unknown or has expired. */
   public QueryEntry find(String user, String id) {
-    QueryEntry entry = catalog.query(user, id).orElseThrow(() -> QueryService.noSuchQuery(id));
-    if (entry.getState() == QueryEntry.State.EXPIRED) {
-      var _ = Outcomes.shown(entry);
-    }
-    return entry;
+    return queries.unexpired(user, id);
   }
 
   public static Parameters parametersOf(QueryEntry entry) {
@@ -44,14 +40,10 @@ public final class FollowUps {
     }
     QueryVersions held =
         catalog.resolveAgain(entry.getUser(), QueryVersions.of(entry), Leases.LEASE);
-    try {
-      Query.Result result =
-          queries.answerUnrecorded(entry.getUser(), held.own(), query, page, abandoned);
-      return AnswerJson.encode(result.answer()).toStringUtf8();
-    } finally {
-      // A purge may have expired the query meanwhile, and an answer or an error would show its
-      // data.
-      var _ = find(entry.getUser(), entry.getId());
-    }
+    Query.Result result =
+        queries.unlessExpired(
+            entry,
+            () -> queries.answerUnrecorded(entry.getUser(), held.own(), query, page, abandoned));
+    return AnswerJson.encode(result.answer()).toStringUtf8();
   }
 }

@@ -247,8 +247,29 @@ public final class QueryService implements AutoCloseable {
 
   /** Computes a later page of a finished table. It is a function of the entry, so not recorded. */
   QueryState page(QueryEntry entry, Page page, Duration wait) {
-    return join(
-        new Key(entry.getUser(), entry.getId(), page), entry, () -> leases.hold(entry), wait);
+    var key = new Key(entry.getUser(), entry.getId(), page);
+    return unlessExpired(entry, () -> join(key, entry, () -> leases.hold(entry), wait));
+  }
+
+  /**
+   * For work on a past query that records nothing. A purge may expire the query meanwhile, and the
+   * work's answer or error would then show what it has erased.
+   */
+  <T> T unlessExpired(QueryEntry entry, Supplier<T> work) {
+    try {
+      return work.get();
+    } finally {
+      var _ = unexpired(entry.getUser(), entry.getId());
+    }
+  }
+
+  /** Refuses one that is unknown or has expired. */
+  QueryEntry unexpired(String user, String id) {
+    QueryEntry entry = catalog.query(user, id).orElseThrow(() -> noSuchQuery(id));
+    if (entry.getState() == QueryEntry.State.EXPIRED) {
+      var _ = Outcomes.shown(entry);
+    }
+    return entry;
   }
 
   /** Stores every row of a finished table. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -168,10 +169,21 @@ class ClusterPurgeTest {
 
   @Test
   void aFollowUpThatAPurgeOvertakesShowsNothing() {
-    user.ingest("followed", "<r><a>secret</a></r>");
-    var listing = Map.of("document", "followed", "query", "//a");
-    user.put("/v1/queries/followed?wait=60000&hold=true", listing).expect(200);
-    user.ingest("followed", "<r/>");
+    var asked = Map.of("query", "string-join(//a)");
+    overtake("followed", () -> user.post("/v1/queries/followed/follow-up", asked));
+  }
+
+  @Test
+  void norDoesALaterPage() {
+    overtake("paged", () -> user.get("/v1/queries/paged?offset=1&limit=1&wait=60000"));
+  }
+
+  /** Purges while a request about an earlier query, whose ID is the document's name, is at work. */
+  private void overtake(String document, Supplier<ApiUser.Reply> request) {
+    user.ingest(document, "<r><a>secret</a><a>secret</a></r>");
+    var listing = Map.of("document", document, "query", "//a", "limit", 1);
+    user.put("/v1/queries/" + document + "?wait=60000&hold=true", listing).expect(200);
+    user.ingest(document, "<r/>");
     var purged = new CompletableFuture<Void>();
     var begun = new CompletableFuture<Void>();
     cluster.fault =
@@ -179,17 +191,16 @@ class ClusterPurgeTest {
           begun.complete(null);
           purged.join();
         };
-    var asked = Map.of("query", "string(//a)");
-    var reply =
-        CompletableFuture.supplyAsync(() -> user.post("/v1/queries/followed/follow-up", asked));
+    var reply = CompletableFuture.supplyAsync(request);
     try {
-      begun.join();
-      assertThat(purge("followed")).isEmpty();
+      CompletableFuture.anyOf(begun, reply).join();
+      assertThat(purge(document)).isEmpty();
     } finally {
       cluster.fault = TestCluster.Fault.NONE;
       purged.complete(null);
     }
 
+    assertThat(begun).isDone();
     assertThat(reply.join().refusal(410)).isEqualTo("QUERY_EXPIRED");
   }
 
