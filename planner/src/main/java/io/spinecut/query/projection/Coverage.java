@@ -108,6 +108,11 @@ final class Coverage {
       return new Shape(items, columns, true, true, part, place);
     }
 
+    /** An equal one, of which nothing is known by its identity. */
+    Shape anew() {
+      return new Shape(items, columns, ofSeveralRows, isInOrder, part, place);
+    }
+
     Shape from(Shape start) {
       return !start.ofSeveralRows
           ? this
@@ -159,6 +164,8 @@ final class Coverage {
 
   /** The variables that may have one of the {@link #TIMES}. */
   private final Set<String> times = new HashSet<>();
+
+  private final Set<String> lets = new HashSet<>();
 
   private final Set<Shape> withMembers = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -479,8 +486,10 @@ final class Coverage {
     boolean loopsOverRows = isInLoopOverRows;
     for (Clause clause : clauses) {
       switch (clause) {
-        case Clause.Let let ->
-            scope = scope.with(let.variable(), bound(let.variable(), let.value(), scope));
+        case Clause.Let let -> {
+          lets.add(let.variable());
+          scope = scope.with(let.variable(), bound(let.variable(), let.value(), scope));
+        }
         case Clause.Where where -> condition(where.condition(), scope);
         case Clause.For(_, String variable, String counter, Expr source) -> {
           Shape items = bound(variable, source, scope);
@@ -504,13 +513,14 @@ final class Coverage {
     }
     Shape items = of(result, scope);
     // A new shape, since what is known of one by its identity holds only inside the clauses.
-    return loopsOverRows ? items.several() : items.one().from(items);
+    return loopsOverRows ? items.several() : items.anew();
   }
 
   /** The loop's nodes become those of several rows, and so do the values of a loop over rows. */
   private static Scope regrouped(Scope scope, List<String> keys, boolean loopsOverRows) {
     Map<String, Shape> variables = new HashMap<>(scope.variables);
-    variables.replaceAll((_, it) -> it.items == Items.VALUES && !loopsOverRows ? it : it.several());
+    variables.replaceAll(
+        (_, it) -> it.items == Items.VALUES && !loopsOverRows ? it.anew() : it.several());
     for (String key : keys) {
       Shape value = scope.variables.getOrDefault(key, Shape.DOCUMENT);
       require(!whole(value).ofSeveralRows);
@@ -558,13 +568,19 @@ final class Coverage {
     };
   }
 
+  /** Whether a {@code let} has bound that name. A loop's variable has exactly one item. */
+  boolean mayBeEmpty(String variable) {
+    return lets.contains(variable);
+  }
+
   /** The shape of what a variable is bound to. */
   Shape bound(String variable, Expr value, Scope scope) {
     Shape shape = of(value, scope);
     if (shape.items == Items.VALUES && mayBeTime(value)) {
       times.add(variable);
     }
-    return shape;
+    // A group's key is known by its shape, which only another name for it may have.
+    return shape.items == Items.VALUES && !(value instanceof Expr.Variable) ? shape.anew() : shape;
   }
 
   private void counted(Expr items, Scope scope) {

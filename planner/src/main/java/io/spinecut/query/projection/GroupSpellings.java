@@ -39,7 +39,8 @@ final class GroupSpellings {
             instanceof Clause.For(int at, String key, var counter, Expr all)
         && counter == null
         && Relations.onlyArgument(all, "distinct-values") instanceof Expr values
-        && Relations.startsAtRoot(values))) {
+        && Relations.startsAtRoot(values)
+        && Relations.steps(values).stream().noneMatch(Exprs::usesPosition))) {
       return flwor;
     }
     List<Expr> steps = Relations.steps(values);

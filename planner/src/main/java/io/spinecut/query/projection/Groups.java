@@ -83,7 +83,10 @@ final class Groups {
     }
     rewrite.useKey();
     rewrite.replace(flwor, () -> overGroups(flwor, aggregate, part, counts));
-    return coverage.flwor(aggregate.rest(), flwor.result(), scope, false);
+    Shape items = coverage.flwor(aggregate.rest(), flwor.result(), scope, false);
+    // Each of a row's words has its own copy of the row, so no node may leave the group.
+    Coverage.require(part.side().words() == null || items.items() == Coverage.Items.VALUES);
+    return items;
   }
 
   /**

@@ -311,6 +311,12 @@ final class Joins {
     return null;
   }
 
+  /** A path is, but {@code string($row/key)} is an empty string, which has matches. */
+  private static boolean isEmptyWithoutRow(Expr value) {
+    return Side.membersOf(value).stream()
+        .anyMatch(it -> Paths.steps(it).getFirst() instanceof Expr.Variable);
+  }
+
   /** Null unless the value that is looked up is the key of one row. */
   private @Nullable Expr toMatches(Lookup lookup, Part part, Scope scope) {
     Expr value = lookup.value();
@@ -331,7 +337,8 @@ final class Joins {
         && row.part() instanceof Part own
         && (variables.isEmpty() ? value : Paths.ofOnly(variables.getFirst(), value))
             instanceof Expr key
-        && own.side().hasKey(key)) {
+        && own.side().hasKey(key)
+        && (variables.stream().noneMatch(coverage::mayBeEmpty) || isEmptyWithoutRow(value))) {
       Expr start =
           variables.isEmpty()
               ? new Expr.ContextItem(at)

@@ -27,28 +27,34 @@ final class NestedLoops {
     this.back = back;
   }
 
-  /** Wherever they stand. */
-  static Expr merged(Expr written) {
-    Expr expr = Exprs.map(written, NestedLoops::merged);
-    return expr instanceof Expr.Flwor flwor ? mergedFrom(flwor, 0) : expr;
+  /**
+   * Wherever they stand.
+   *
+   * @param keepsOrder whether to leave loops whose owners may lie inside one another, since one
+   *     loop has their tuples in another order
+   */
+  static Expr merged(Expr written, boolean keepsOrder) {
+    Expr expr = Exprs.map(written, it -> merged(it, keepsOrder));
+    return expr instanceof Expr.Flwor flwor ? mergedFrom(flwor, 0, keepsOrder) : expr;
   }
 
-  private static Expr.Flwor mergedFrom(Expr.Flwor flwor, int at) {
+  private static Expr.Flwor mergedFrom(Expr.Flwor flwor, int at, boolean keepsOrder) {
     if (at == flwor.clauses().size()) {
       return flwor;
     }
-    return mergedAt(flwor, at) instanceof Expr.Flwor merged
-        ? mergedFrom(merged, at)
-        : mergedFrom(flwor, at + 1);
+    return mergedAt(flwor, at, keepsOrder) instanceof Expr.Flwor merged
+        ? mergedFrom(merged, at, keepsOrder)
+        : mergedFrom(flwor, at + 1, keepsOrder);
   }
 
   /** What stands between the loops filters the first's path, or is bound after the second. */
-  private static Expr.@Nullable Flwor mergedAt(Expr.Flwor flwor, int first) {
+  private static Expr.@Nullable Flwor mergedAt(Expr.Flwor flwor, int first, boolean keepsOrder) {
     List<Clause> clauses = flwor.clauses();
     if (!(clauses.get(first) instanceof Clause.For outer
         && outer.counter() == null
         && Relations.scan(outer.source()) instanceof Scan scan
-        && Relations.lookup(scan) == null)) {
+        && Relations.lookup(scan) == null
+        && !(keepsOrder && Paths.descends(Relations.steps(outer.source()))))) {
       return null;
     }
     List<Expr> owners = Relations.steps(outer.source());
@@ -61,7 +67,8 @@ final class NestedLoops {
             owners = Paths.filtered(owners, Relations.conjuncts(filter));
         case Clause.Let let
             when !values.containsKey(let.variable())
-                && Paths.fromRow(let.value(), values) instanceof Expr value -> {
+                && Paths.fromRow(let.value(), values) instanceof Expr value
+                && cannotFail(value) -> {
           values.put(let.variable(), value);
           lets.add(let);
         }
@@ -88,6 +95,12 @@ final class NestedLoops {
     return null;
   }
 
+  /** A {@code let} that is bound after the second loop misses the owners that have no rows. */
+  private static boolean cannotFail(Expr value) {
+    return Relations.cannotFail(
+        Relations.onlyArgument(value, "count") instanceof Expr counted ? counted : value);
+  }
+
   private static boolean mentions(Clause clause, String variable) {
     return clause instanceof Clause.Let let && Exprs.variables(let.value()).contains(variable);
   }
@@ -100,12 +113,7 @@ final class NestedLoops {
       List<Clause> lets,
       Expr.Flwor rest) {
     Set<String> rebound = Inlining.boundIn(rest);
-    // Where owners lie inside one another, the tuples' order changes, which a list would show.
-    boolean isListed =
-        rest.result() instanceof Expr.ArrayConstructor
-            && rest.clauses().stream().noneMatch(Clause.GroupBy.class::isInstance);
     if (!Paths.bare(down).stream().allMatch(Paths::goesDown)
-        || (isListed && Paths.descends(owners))
         || rebound.contains(outer.variable())) {
       return null;
     }

@@ -81,10 +81,11 @@ public final class ProjectionRewrite {
   static List<Expr> bodiesOf(Program query) {
     Expr body = Inlining.bodyOf(query);
     Expr joined = JoinLoops.asLookups(body);
-    return Stream.of(
-            joined, JoinLoops.asLookups(NestedLoops.merged(body)), SeveralKeys.byOwners(joined))
-        .distinct()
-        .toList();
+    Expr merged = JoinLoops.asLookups(NestedLoops.merged(body, false));
+    if (RowOrder.isShownBy(merged)) {
+      merged = JoinLoops.asLookups(NestedLoops.merged(body, true));
+    }
+    return Stream.of(joined, merged, SeveralKeys.byOwners(joined)).distinct().toList();
   }
 
   private static Optional<Rewritten> of(Expr body, Projection projection) {

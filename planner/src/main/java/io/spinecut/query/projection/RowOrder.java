@@ -28,6 +28,11 @@ final class RowOrder {
     };
   }
 
+  /** Whether a projection would show the items of a query's loops in the order of their rows. */
+  static boolean isShownBy(Expr body) {
+    return listedBy(body) instanceof Expr.Flwor flwor && spelledOut(flwor) != null;
+  }
+
   static Stream<Total> totals() {
     return Total.allIn(rank(new Expr.ContextItem(0)));
   }

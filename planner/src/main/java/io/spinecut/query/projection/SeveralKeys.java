@@ -20,13 +20,24 @@ final class SeveralKeys {
   /** Wherever such a count stands. */
   static Expr byOwners(Expr expr) {
     return Relations.onlyArgument(expr, "count") instanceof Expr counted
-            && (counted instanceof Expr.Flwor ? JoinLoops.asSet(counted) : counted)
-                instanceof Expr rows
+            && asPath(counted) instanceof Expr rows
             && Relations.scan(rows) instanceof Scan scan
             && Relations.lookup(scan) == null
             && owners(Relations.steps(rows)) instanceof Expr owners
         ? Paths.call("count", Paths.call("distinct-values", owners))
         : Exprs.map(expr, SeveralKeys::byOwners);
+  }
+
+  /** A loop has the items of its path, each once, if it returns its row or steps to children. */
+  private static Expr asPath(Expr counted) {
+    if (!(counted instanceof Expr.Flwor flwor)) {
+      return counted;
+    }
+    List<Expr> steps = Paths.steps(flwor.result());
+    return steps.getFirst() instanceof Expr.Variable
+            && Paths.bare(steps).stream().skip(1).allMatch(Relations::cannotFail)
+        ? JoinLoops.asSet(flwor)
+        : counted;
   }
 
   private static @Nullable Expr owners(List<Expr> rows) {

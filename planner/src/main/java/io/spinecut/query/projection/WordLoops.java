@@ -50,7 +50,7 @@ final class WordLoops {
       return flwor;
     }
     List<Expr> two = Exprs.operands(all);
-    if (!Key.givesWords(two.getLast())) {
+    if (!Key.givesWords(two.getLast()) || Exprs.usesPosition(two.getLast())) {
       return flwor;
     }
     List<Clause> loops =
@@ -112,13 +112,33 @@ final class WordLoops {
       return null;
     }
     // A path has a row once, though the group has it for each time that it has the word.
-    Expr none = new Expr.Sequence(at, List.of());
-    boolean stepsFromRows = Exprs.variables(withCount(rest, row, none)).contains(row);
+    List<String> members =
+        before.stream()
+            .flatMap(it -> it.binds().stream())
+            .filter(it -> !keys.contains(it))
+            .toList();
+    boolean stepsFromRows = !areOnlyAggregated(members, rest);
+    if (stepsFromRows && after.stream().anyMatch(Clause.GroupBy.class::isInstance)) {
+      // A group of groups would have a row's copy from each of its words.
+      return null;
+    }
     Expr values = made instanceof Expr.ContextItem ? words : new Expr.SimpleMap(at, words, made);
     Expr each = Paths.call(stepsFromRows ? Key.EACH_ONCE : Key.EACH, values);
     before.add(new Clause.Let(at, key, new Expr.Path(at, new Expr.Variable(at, row), each)));
     before.add(clauses.get(group));
     return new Expr.Flwor(flwor.position(), Paths.both(before, rest.clauses()), rest.result());
+  }
+
+  /** Whether each use of some variables is the whole argument of an aggregate. */
+  private static boolean areOnlyAggregated(List<String> variables, Expr expr) {
+    if (expr instanceof Expr.Call(_, String name, List<Expr> arguments)
+        && name.matches("count|sum|avg|min|max|distinct-values")
+        && arguments.stream().allMatch(Expr.Variable.class::isInstance)) {
+      return true;
+    }
+    return expr instanceof Expr.Variable variable
+        ? !variables.contains(variable.name())
+        : Exprs.operands(expr).stream().allMatch(it -> areOnlyAggregated(variables, it));
   }
 
   private static @Nullable Expr ofWord(String word, Expr expr) {

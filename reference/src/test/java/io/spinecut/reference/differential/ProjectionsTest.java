@@ -181,6 +181,63 @@ class ProjectionsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          <d><p tags="a a b"><o z="5"/></p></d> ~ for $r in /d/p, $w in tokenize($r/@tags) let $x := $r/o group by $w return [$w, sum($x/@z)]
+          <d><p tags="a a b"><o z="5"/></p></d> ~ for $r in /d/p, $w in tokenize($r/@tags) let $x := $r group by $w return [$w, count($x/o)]
+          <d><p tags="a b" n="1"><o z="5"/></p><p tags="x" n="0"><o z="7"/></p></d> ~ for $r in /d/p, $w in tokenize($r/@tags) group by $w group by $n := string-length($w) return [$n, sum($r/o/@z)]
+          <d><p tags="a b" n="1"><o z="5"/></p><p tags="x" n="0"><o z="7"/></p></d> ~ sum((for $r in /d/p, $w in tokenize($r/@tags) group by $w return $r/o)/@z)
+          <d><p tags="a b" n="1"><o z="5"/></p><p tags="x" n="0"><o z="7"/></p></d> ~ sum((for $r in /d/p, $w in tokenize($r/@tags) let $x := $r/o group by $w return $x)/@z)
+          <d><p tags="a b" n="1"><o z="5"/></p><p tags="x" n="0"><o z="7"/></p></d> ~ for $w in /d/p/tokenize(concat(@tags, position())) group by $k := $w return [$k, count($w)]
+          <d><t><t><l fk="1" s="inner" n="1"/></t><l fk="1" s="outer" n="2"/></t><c k="1"/></d> ~ for $a in //t, $l in $a/l, $c in /d/c where $l/@fk = $c/@k return string($l/@s)
+          <d><t><t><l fk="1" s="inner" n="1"/></t><l fk="1" s="outer" n="2"/></t><c k="1"/></d> ~ (for $a in //t, $l in $a/l, $c in /d/c where $l/@fk = $c/@k return $l/@n + 1)[1]
+          <d><t><t><l fk="1" s="inner" n="1"/></t><l fk="1" s="outer" n="2"/></t><c k="1"/></d> ~ for $a in //t, $l in $a/l return for $c in /d/c where $l/@fk = $c/@k return [$l/@s]
+          <d><p s="a"/><p s="a"/><p s="b"/><c s="a"/><c s="b"/><c s=""/></d> ~ for $r in /d/p group by $k := $r/@s let $j := if (count($r) > 1) then 'other' else $k return [$j, count(/d/c[@s = $j])]
+          <d><p s="a"/><p s="a"/><p s="b"/><c s="a"/><c s="b"/><c s=""/></d> ~ for $r in /d/p group by $k := $r/@s let $j := $k[count($r) > 1] where $j = /d/c/@s return [$k]
+          <d><p s="a"/><p s="a"/><p s="b"/><c s="a"/><c s="b"/><c s=""/></d> ~ for $r in /d/p group by $k := $r/@s let $j := (2 to count($r)) ! $k return [$k, count(/d/c[@s = $j])]
+          <d><p s="a"/><p s="a"/><p s="b"/><c s="a"/><c s="b"/><c s=""/></d> ~ for $r in /d/p group by $k := $r/@s group by $n := 1 return [$n, count(/d/c[@s eq $k])]
+          <d><p s="a"/><p s="a"/><p s="b"/><c s="a"/><c s="b"/><c s=""/></d> ~ sum(for $r in /d/p let $m := $r[@s = 'b'] return count(/d/c[string(@s) = string($r/@s)]) + count(/d/c[string(@s) = string($m/@s)]))
+          <d><t><t><p><l fk="1"/><l fk="2"/></p></t></t><c k="1"/></d> ~ count(for $a in //t return $a//p[l/@fk = /d/c/@k])
+          <d><p><l k="a"/></p><p/></d> ~ for $p in /d/p let $share := 1 div count($p/l) for $l in $p/l group by $k := $l/@k return [$k, sum($share)]
+          <d><p s="a" n="1"/><p s="a" n="2"/><p s="b" n="0"/></d> ~ for $k in distinct-values(/d/p/concat(@s, position())) return [$k]
+          """)
+  void repeatsOrderAndErrorsAreThoseOfTheSource(String text, String query) {
+    var _ = isServedByAWish(text, query);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          <d><p tags="a a b"><o z="5"/></p></d> ~ for $r in /d/p, $w in tokenize($r/@tags) let $x := $r/o/@z group by $w return [$w, sum($x), count($r)]
+          <d><p tags="a b" n="1"><o z="5"/></p><p tags="x" n="0"><o z="7"/></p></d> ~ for $r in /d/p, $w in tokenize($r/@tags) let $x := $r/o group by $w return [$w, sum($x/@z)]
+          <d><t><t><l fk="1" s="inner" n="1"/></t><l fk="1" s="outer" n="2"/></t><c k="1"/></d> ~ sum(for $a in //t, $l in $a/l, $c in /d/c where $l/@fk = $c/@k return $l/@n * 2)
+          <d><p s="a"/><p s="a"/><p s="b"/><c s="a"/><c s="b"/><c s=""/></d> ~ for $r in /d/p group by $k := $r/@s let $j := $k return [$j, count(/d/c[@s = $j])]
+          <d><t><t><p><l fk="1"/><l fk="2"/></p></t></t><c k="1"/></d> ~ count(for $a in //t return $a/p[l/@fk = /d/c/@k])
+          <d><p><l k="a"/></p><p/></d> ~ for $p in /d/p let $n := count($p/l) for $l in $p/l group by $k := $l/@k return [$k, sum($n)]
+          """)
+  void formsThatKeepThoseAreServed(String text, String query) {
+    assertThat(isServedByAWish(text, query)).isTrue();
+  }
+
+  /** It compares the answers of all that can be built. */
+  private static boolean isServedByAWish(String xml, String query) {
+    Cut source = cut(xml, true, 50);
+    boolean isServed = false;
+    for (Definition wanted : Query.parse(query).wantedProjections()) {
+      if (attempt(() -> build(source, true, wanted, 50)).orElse(null) instanceof Built built) {
+        isServed |= isServed(query, source, built, query);
+      }
+    }
+    return isServed;
+  }
+
   @Test
   void aKeyWithMillionsOfPairsIsLeftToTheSource() {
     Cut source = cut("[" + "{\"u\":1,\"n\":2},".repeat(1_500) + "{}]", false, 1 << 20);
