@@ -63,7 +63,7 @@ A wish can still fail: `heirs-of-a-mutation` for ancestors inside one another, a
 
 - Keys that are dates, booleans or `name()`; rows chosen by position, as in `Author[last()]`; a condition on an `ancestor::` step.
 - A median still exchanges its groups: 635 CPU ms a GB against 690 on the source, by provider and with cold code.
-- A repeated element is still copied whole, though a query reads two of its attributes.
+- A repeated element was still copied whole, though a query read two of its attributes. It is [now pruned](pruned-columns.md).
 - A built projection can still go unread: for a total over rows inside rows, for a member that turns out too wide to copy whole, and for version numbers that would be respelled. The query's next wish is then tried.
 
 ## A wrong guess

@@ -70,7 +70,7 @@ So with its guesses, a document's projections still cost several ingests.
 It was recorded and then replayed. A subtree with no hole and no long text is now written straight from its tile, which took that step from 89 samples to 64, though the second run shared its cores.
 We also gave the spelling its names as bytes, and strings a loop with one exit. Those two weren't timed.
 
-**The cure would be to copy only the paths that queries read** below a list or a repeated member. A definition's paths end at a list, and no kind of column is both repeated and partial, so that wasn't built.
+**The cure would be to copy only the paths that queries read** below a list or a repeated member. A definition's paths end at a list, and no kind of column is both repeated and partial, so that was [built later](pruned-columns.md).
 
 ## More workers
 

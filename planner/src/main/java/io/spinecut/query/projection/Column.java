@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * The attribute, or the members, of one name that a projection copies from each row.
  *
- * @param members those that are copied from a {@link Kind#PARTIAL} column
+ * @param members those that are copied from a {@link Kind#PARTIAL} or a pruned column
  */
 public record Column(String name, Kind kind, List<Column> members) {
   private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}_][\\p{L}0-9_.-]{0,63}");
@@ -36,7 +36,11 @@ public record Column(String name, Kind kind, List<Column> members) {
     /** One that no node is in for two rows, so that several rows' totals add up. */
     DISJOINT_TOTAL,
     /** A group's {@linkplain Key.Kind#WORD word} in JSON. In XML that is an attribute. */
-    WORD
+    WORD,
+    /** Objects or elements of one name, each with only some of its own members. */
+    PRUNED,
+    /** JSON arrays of one name. Its only member says what is copied of each item. */
+    PRUNED_LIST
   }
 
   public Column(String name, Kind kind) {
@@ -62,6 +66,11 @@ public record Column(String name, Kind kind, List<Column> members) {
         .toList();
   }
 
+  /** Whether it is written as one text, in which its members have no cells of their own. */
+  public boolean isPruned() {
+    return kind == Kind.PRUNED || kind == Kind.PRUNED_LIST;
+  }
+
   /** The step that leads to it. */
   public String step() {
     return kind == Kind.ATTRIBUTE ? "@" + name : name;
@@ -78,7 +87,10 @@ public record Column(String name, Kind kind, List<Column> members) {
     return PLAIN_NAME.matcher(name).matches();
   }
 
-  /** The path from a row to each of these and of their members, a column before its members. */
+  /**
+   * The path from a row to each of these and of their members, a column before its members. It
+   * doesn't go into a pruned one.
+   */
   public static Stream<Located> all(List<Column> columns) {
     return all("", columns);
   }
@@ -88,7 +100,7 @@ public record Column(String name, Kind kind, List<Column> members) {
         .flatMap(it ->
             Stream.concat(
                 Stream.of(new Located(prefix + it.step(), it)),
-                all(prefix + it.step() + "/", it.members)));
+                all(prefix + it.step() + "/", it.isPruned() ? List.of() : it.members)));
   }
 
   /** A column, and the path from a row to it. */

@@ -42,7 +42,8 @@ public final class ColumnPaths {
       } else if (Reach.usedBy(path) instanceof Reach.Use(Reach reach, Expr.ContextItem _, var tests)
           && tests.isEmpty()) {
         reaches.add(reach);
-      } else if (Paths.steps(path).stream().allMatch(ColumnPaths::isName)) {
+      } else if (Paths.steps(path).stream().allMatch(ColumnPaths::isName)
+          && !isToItems(Paths.steps(path).getFirst())) {
         paths.add(Spelling.of(path));
       } else if (!(path instanceof Expr.ContextItem)) {
         return null;
@@ -55,12 +56,15 @@ public final class ColumnPaths {
     return expr instanceof Expr.Step step && step.predicates().isEmpty() && leadsToColumn(step);
   }
 
-  /** An array is copied whole, so its items are no columns. */
+  /** No path starts so, since a row is no array. */
+  static boolean isToItems(Expr expr) {
+    return expr instanceof Expr.Step step && "_".equals(step.test().name());
+  }
+
   static boolean leadsToColumn(Expr.Step step) {
     return (step.axis() == Axis.ATTRIBUTE || step.axis() == Axis.CHILD)
         && Spelling.isPlain(step)
         && step.test().name() instanceof String name
-        && !name.equals("_")
         && !Ancestry.isReserved(name);
   }
 
@@ -93,6 +97,11 @@ public final class ColumnPaths {
     return paths.stream().map(it -> it.split("/", 2)[0]).distinct().toList();
   }
 
+  /** How many of the paths end at an attribute. */
+  public long attributes() {
+    return paths.stream().filter(it -> it.contains("@")).count();
+  }
+
   public boolean endsAt(String step) {
     return paths.contains(step);
   }
@@ -117,7 +126,10 @@ public final class ColumnPaths {
           || reaches.stream().anyMatch(reach -> reach.columnName().equals(it.name()))) {
         found.add(it);
       } else if (steps.contains(it.step())) {
-        found.add(new Column(it.name(), it.kind(), below(it.step()).among(it.members())));
+        found.add(
+            it.isPruned()
+                ? it
+                : new Column(it.name(), it.kind(), below(it.step()).among(it.members())));
       }
     }
     return List.copyOf(found);

@@ -25,7 +25,7 @@ final class ColumnUses {
 
     /** Null if the step leads inside a column that has to be whole. */
     @Nullable Place after(Expr.Step step) {
-      if (!ColumnPaths.leadsToColumn(step)) {
+      if (!ColumnPaths.leadsToColumn(step) || (path.isEmpty() && ColumnPaths.isToItems(step))) {
         needWhole();
         return null;
       }
@@ -61,6 +61,8 @@ final class ColumnUses {
     return new ColumnPaths(
         Stream.concat(ends, whole.stream())
             .filter(it -> whole.stream().noneMatch(other -> isBelow(it, other)))
+            // A list whose items are whole is whole.
+            .map(it -> it.replaceFirst("(/_)+$", ""))
             .toList(),
         totals,
         reaches);

@@ -58,7 +58,7 @@ final class Coverage {
   enum Items {
     DOCUMENT,
     ROWS,
-    /** Of a {@link Column.Kind#PARTIAL} column. */
+    /** Of a {@link Column.Kind#PARTIAL} or a pruned column. */
     PARTS,
     /** Nodes that are copied with all that is in them. */
     COPIES,
@@ -474,7 +474,8 @@ final class Coverage {
             .findFirst()
             .orElseThrow(NotCovered::new);
     used.add(column);
-    Items items = column.kind() == Column.Kind.PARTIAL ? Items.PARTS : Items.COPIES;
+    Items items =
+        column.kind() == Column.Kind.PARTIAL || column.isPruned() ? Items.PARTS : Items.COPIES;
     return new Shape(items, column.members(), place);
   }
 

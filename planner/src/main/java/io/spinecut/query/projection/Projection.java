@@ -86,7 +86,8 @@ public record Projection(
     private static List<Column> only(List<Column> columns, Set<Column> used) {
       return columns.stream()
           .filter(used::contains)
-          .map(it -> new Column(it.name(), it.kind(), only(it.members(), used)))
+          .map(
+              it -> it.isPruned() ? it : new Column(it.name(), it.kind(), only(it.members(), used)))
           .toList();
     }
   }

@@ -56,7 +56,7 @@ class PlansTest {
           count(distinct-values(//t[z > 1 and .//b]/p/@u)) ~ //t[.//b][z]/p[.] ~ @u
           for $p in //p group by $d := $p/day return count(distinct-values($p/@u)) ~ //p[.] ~ [day, distinct-values(@u)]
           for $p in //p group by $k := $p/@u return median($p/n) ~ //p[@u][n] ~ @u
-          count(distinct-values(//p[o][o/a/b > 1][l/_/c]/u)) ~ //p[l][o/a/b] ~ u
+          count(distinct-values(//p[o][o/a/b > 1][l/_/c]/u)) ~ //p[l/_/c][o/a/b] ~ u
           count(distinct-values(//p[o = 'a'][o/a]/u)) ~ //p[o] ~ u
           for $p in //p group by $k := $p/@u return count($p//b) ~ //p[count(.//b)] ~ @u
           for $p in //p group by $k := substring($p/u, 2) return count(distinct-values($p/u)) ~ //p[.] ~ [substring(u, 2), distinct-values(u)]

@@ -160,17 +160,45 @@ final class ColumnChoice {
     }
     long repeats = inquirer.number("max((0, %s/count(%s)))".formatted(parents, step));
     ColumnPaths inside = paths.below(step);
-    if (!paths.endsAt(step) && repeats <= 1 && areObjects(members)) {
-      return new Column(step, Column.Kind.PARTIAL, named(members, inside));
+    if (!paths.endsAt(step) && inPart(members, repeats, inside) instanceof Column.Kind kind) {
+      try {
+        return new Column(step, kind, named(members, inside));
+      } catch (SpinecutException e) {
+        // A text that is too long by itself may still fit as a part of a whole list.
+        if (kind == Column.Kind.PARTIAL || e.kind() != SpinecutException.Kind.INVALID) {
+          throw e;
+        }
+      }
     }
     boolean hasChildren = inquirer.holds("exists(%s/*)".formatted(members));
     if (!(hasChildren && nest(members)) && fits(members, hasChildren)) {
       return new Column(step, repeats > 1 ? Column.Kind.REPEATED : Column.Kind.WHOLE);
     }
-    if (hasChildren && repeats <= 1 && areObjects(members)) {
+    if (hasChildren && inPart(members, repeats, inside) == Column.Kind.PARTIAL) {
       return new Column(step, Column.Kind.PARTIAL, named(members, inside));
     }
     throw tooWide(step);
+  }
+
+  /**
+   * How some members are copied with only what some paths lead to, or null if they must be whole.
+   * Whether a step that doesn't suit a node's type misleads depends on all that the node has.
+   */
+  private Column.@Nullable Kind inPart(String members, long repeats, ColumnPaths inside) {
+    List<String> steps = inside.firstSteps();
+    if (repeats > 1 && inside.attributes() > PrunedText.MOST_ATTRIBUTES) {
+      return null;
+    }
+    if (!steps.contains("_")) {
+      return !areObjects(members) ? null : repeats > 1 ? Column.Kind.PRUNED : Column.Kind.PARTIAL;
+    }
+    boolean areShortLists =
+        !isXml
+            && steps.size() == 1
+            && !inquirer.holds(
+                "exists(%1$s[not(json-type(.) = ('array', 'null'))]) or count(%1$s/_) > %2$d * count(%1$s)"
+                    .formatted(members, MOST_MEAN_NAMED_BYTES / BYTES_PER_NODE));
+    return areShortLists ? Column.Kind.PRUNED_LIST : null;
   }
 
   private static SpinecutException tooWide(String path) {

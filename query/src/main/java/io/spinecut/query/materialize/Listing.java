@@ -95,10 +95,10 @@ record Listing(Projection projection) {
       case TOTAL, DISJOINT_TOTAL, WORD ->
           throw new IllegalArgumentException(column + " is no copy");
       case WHOLE -> "serialize(%s)".formatted(path);
-      case REPEATED ->
+      case REPEATED, PRUNED, PRUNED_LIST ->
           "string-join(%s, '%s')"
               .formatted(
-                  among.formatted(path + "/serialize(.)"),
+                  among.formatted(path + "/" + PrunedText.of(column, isXml)),
                   isXml ? "" : ",\"" + column.name() + "\":");
     };
   }

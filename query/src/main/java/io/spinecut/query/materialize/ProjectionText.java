@@ -97,7 +97,9 @@ public final class ProjectionText {
                     .cells(part)
                     .indexOf(listing.cell(part, new Column.Located(prefix + it.step(), it))),
                 Slice.of(",\"" + it.name() + "\":"),
-                fields(listing, part, prefix + it.step() + "/", it.members())))
+                it.isPruned()
+                    ? List.of()
+                    : fields(listing, part, prefix + it.step() + "/", it.members())))
         .toList();
   }
 
@@ -274,7 +276,7 @@ public final class ProjectionText {
       if (valueOf(field) instanceof Slice value) {
         switch (field.column.kind()) {
           case ATTRIBUTE, WORD -> {}
-          case WHOLE, REPEATED, TOTAL, DISJOINT_TOTAL ->
+          case WHOLE, REPEATED, PRUNED, PRUNED_LIST, TOTAL, DISJOINT_TOTAL ->
               out.write(value.bytes(), value.start(), value.end());
           case PARTIAL -> writeElement(field.column.name(), field.members);
         }

@@ -90,7 +90,11 @@ class ProjectionsTest {
   private static Grammar grammar(KeyedRecords records, boolean isXml, List<String> key) {
     return new Grammar(
         List.of(
-            "keyed.grammar", "keyed-groups.grammar", "keyed-joins.grammar", "keyed-pairs.grammar"),
+            "keyed.grammar",
+            "keyed-groups.grammar",
+            "keyed-lists.grammar",
+            "keyed-joins.grammar",
+            "keyed-pairs.grammar"),
         Map.of(),
         Map.of(
             "rows",
@@ -141,7 +145,8 @@ class ProjectionsTest {
         "nested-loops",
         "group-spellings",
         "filtered-steps",
-        "words"
+        "words",
+        "pruned"
       })
   void soDoThoseOfOtherGroups(String kind) {
     AtomicInteger asked = new AtomicInteger();
@@ -396,6 +401,60 @@ class ProjectionsTest {
             """);
     assertThat(Column.all(built.projection.columns()).map(Column.Located::path))
         .containsExactly("u", "o", "o/z");
+  }
+
+  @Test
+  void aListKeepsItsItemsWithOnlyWhatIsRead() {
+    String text =
+        """
+        [{"u":1,"l":[{"a":"\\"","z":1,"o":{"b":2.50,"z":1}},null,{"z":1},{"o":null,"a":[1],"a":2}]},
+         {"u":1,"l":null},{"u":2,"l":[]},{"u":2}]\
+        """;
+    String query = "count(distinct-values(/json/_[l/_[2]/o or l/_[exists(a)]/o/b > 1]/u))";
+    Cut source = cut(text, false, 30);
+    Built built = build(source, false, Query.parse(query).wantedProjections().getFirst(), 50);
+    assertThat(built.text)
+        .isEqualTo(
+            """
+            [{"u":1,"rows":[{"l":[{"a":"\\"","o":{"b":2.50}},null,{},{"a":[1],"a":2,"o":null}]},\
+            {"l":null}]},{"u":2,"rows":[{"l":[]},{}]}]\
+            """);
+    assertThat(isServed(query, source, built, query)).isTrue();
+    for (String more : List.of("l/_/z", "l/_/*", "l/*/a", "l//b", "l/a", "string(l/_[1])")) {
+      String other = "count(distinct-values(/json/_[%s]/u))".formatted(more);
+      assertThat(isServed(other, source, built, other)).as(other).isFalse();
+    }
+  }
+
+  @Test
+  void aRepeatedElementKeepsOnlyWhatIsRead() {
+    String value = "&amp;lt;&lt;&quot;'&#9;&#10;&#13;é$1\\";
+    String text =
+        "<all><p u='1'><t a=\"%s\" z='1'>x<b>1</b><z/><b>2</b></t><t/><t a=''/></p><p u='2'/></all>"
+            .formatted(value);
+    String query =
+        "for $p in /all/p group by $k := $p/@u return [$k, max($p/t[b = 2]/string(@a)), count($p/t)]";
+    Cut source = cut(text, true, 30);
+    Built built = build(source, true, Query.parse(query).wantedProjections().getFirst(), 50);
+    assertThat(built.text)
+        .contains("<t a=\"%s\"><b>1</b><b>2</b></t><t></t><t a=\"\"></t>".formatted(value));
+    assertThat(isServed(query, source, built, query)).isTrue();
+    for (String more : List.of("t/@z", "t/@*", "t/*[2]", "t/text()", "t//b", "t = 'x12'")) {
+      String other = "count(distinct-values(/all/p[%s]/@u))".formatted(more);
+      assertThat(isServed(other, source, built, other)).as(other).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, false", "24, true"})
+  void anElementOfWhichManyAttributesAreReadIsWhole(int attributes, boolean isWhole) {
+    String named =
+        IntStream.range(0, attributes)
+            .mapToObj(it -> "[t/@a" + it + "]")
+            .collect(Collectors.joining());
+    Cut source = cut("<all><p u='1'><t a1='1'><z/></t><t/></p></all>", true, 30);
+    Built built = build(source, true, new Definition("/all/p" + named, "@u"), 50);
+    assertThat(built.text.contains("<z")).isEqualTo(isWhole);
   }
 
   @Test
