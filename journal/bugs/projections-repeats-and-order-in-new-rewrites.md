@@ -1,6 +1,6 @@
 # Rewrites for projections that changed repeats, order or errors
 
-**Found by** a model that compared queries with and without projections, and then by reading the other rewrites for the same mistakes. No release had them.
+**Found by** a model that compared queries with and without projections, and then by reading the other rewrites for the same mistakes.
 
 | Query | What a projection did | Cause | Now |
 |---|---|---|---|
@@ -11,7 +11,7 @@
 | A look-up by `string($m/@s)`, where `$m` may be empty | missed the rows whose key is `""` | no row leads to no siblings | after a `let`, the value must be a path from the variable |
 | `count(for $a in //t return $a//p[l/@fk = SET])` | counted a `p` once | the loop was read as a set | only if it returns its row, or steps to children |
 | A `let` that fails, between nested loops | answered | it was bound after the second loop, so not for an owner with no rows | only paths to members, and their counts, are moved |
-| `distinct-values(/d/p/concat(@s, position()))` as a loop's source | took every position for 1 | the step was moved behind a row's variable | declined, for words too |
+| `/d/p/concat(@s, position())` as distinct values, or as a semi-join's set | took every position for 1 | the step became a key, which is made from one row | declined, for words too |
 
 **Why the random queries missed them.** Their grammars were written with the rewrites, and have the forms that those were meant for.
 The guards listed what was forbidden, so a form that nobody had thought of passed. They now list what is allowed.

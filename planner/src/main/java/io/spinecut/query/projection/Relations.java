@@ -73,6 +73,10 @@ final class Relations {
   /** Every way to read a path as the keys of some rows, from the shortest path of rows on. */
   static List<Keys> keys(Expr expr) {
     List<Expr> steps = steps(expr);
+    if (steps.stream().anyMatch(Exprs::usesPosition)) {
+      // A position counts the nodes of all rows, and a key is made from one.
+      return List.of();
+    }
     List<Keys> found = new ArrayList<>();
     for (int length = 2; length <= steps.size(); length++) {
       if (scan(steps.subList(0, length)) instanceof Scan scan) {

@@ -209,6 +209,8 @@ class ProjectionsTest {
           <d><t><t><p><l fk="1"/><l fk="2"/></p></t></t><c k="1"/></d> ~ count(for $a in //t return $a//p[l/@fk = /d/c/@k])
           <d><p><l k="a"/></p><p/></d> ~ for $p in /d/p let $share := 1 div count($p/l) for $l in $p/l group by $k := $l/@k return [$k, sum($share)]
           <d><p s="a" n="1"/><p s="a" n="2"/><p s="b" n="0"/></d> ~ for $k in distinct-values(/d/p/concat(@s, position())) return [$k]
+          <d><p s="a" n="1"/><p s="a" n="2"/><p s="b" n="0"/><c s="a2"/><c s="b3"/></d> ~ count(distinct-values(/d/p/concat(@s, position())))
+          <d><p s="a" n="1"/><p s="a" n="2"/><p s="b" n="0"/><c s="a2"/><c s="b3"/></d> ~ count(/d/c[string(@s) = /d/p/concat(@s, position())])
           """)
   void repeatsOrderAndErrorsAreThoseOfTheSource(String text, String query) {
     var _ = isServedByAWish(text, query);
