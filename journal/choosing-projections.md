@@ -33,7 +33,7 @@ Users' own, automatic and shelved entries each have their own limit, and users' 
 | **Compare task times by form, after one trial in the background** | Chosen. The trial gives way to queries, and is stopped at twice the projection's time |
 
 A narrow and a wide window have one form. So the source's figure is its latest run: one wide window pays the source's price, and the form then stays on the copy.
-The copy's figure is its least run, since a cold first run would otherwise send the form away for good.
+The copy's figure is its least run, since a cold first run would otherwise send the form away for good. Two cold runs still did, so a copy that lost narrowly is [read again](an-unseen-set-once-settled.md#a-projection-that-lost-while-it-was-cold).
 
 ## Figures
 

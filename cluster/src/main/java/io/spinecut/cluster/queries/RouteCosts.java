@@ -15,11 +15,13 @@ final class RouteCosts {
 
   private static final double LEAST_RATIO = 1.25;
 
-  /** A source that was this much dearer is not worth a trial, even if that run was a cold one. */
+  /** A route that was this much dearer is not worth a trial, even if that run was a cold one. */
   private static final int HOPELESS_RATIO = 4;
 
   /** The first run on a projection is a cold one. */
   private static final int LEAST_RUNS = 2;
+
+  private static final int MOST_DOUBLINGS = 8;
 
   private static final long UNKNOWN = Long.MAX_VALUE;
 
@@ -29,9 +31,19 @@ final class RouteCosts {
   /**
    * @param projection the least of its runs, since literals change little there
    * @param source the latest run, so that one wide window sends the form back to the projection
+   * @param sourceRuns those since the latest run on the projection
    */
-  private record Costs(long projection, int runs, long source, boolean isTried) {
-    static final Costs NONE = new Costs(UNKNOWN, 0, UNKNOWN, false);
+  private record Costs(long projection, int runs, long source, long sourceRuns, boolean isTried) {
+    static final Costs NONE = new Costs(UNKNOWN, 0, UNKNOWN, 0, false);
+
+    /**
+     * Only the route that is taken gets warmer, so the projection's figure may be of cold runs. It
+     * gets another after 4 runs on the source, then after 8, and so on.
+     */
+    boolean wantsRetry() {
+      return projection / HOPELESS_RATIO < source
+          && sourceRuns >= 1L << Math.min(runs, MOST_DOUBLINGS);
+    }
 
     boolean wantsTrial() {
       return !isTried
@@ -60,16 +72,18 @@ final class RouteCosts {
     Costs costs = of(kind);
     return costs.runs >= LEAST_RUNS
         && costs.projection - costs.source > LEAST_GAIN_NANOS
-        && (double) costs.projection > LEAST_RATIO * (double) costs.source;
+        && (double) costs.projection > LEAST_RATIO * (double) costs.source
+        && !costs.wantsRetry();
   }
 
   void ranOnProjection(Kind kind, long nanos) {
     change(
-        kind, it -> new Costs(Math.min(it.projection, nanos), it.runs + 1, it.source, it.isTried));
+        kind,
+        it -> new Costs(Math.min(it.projection, nanos), it.runs + 1, it.source, 0, it.isTried));
   }
 
   void ranOnSource(Kind kind, long nanos) {
-    change(kind, it -> new Costs(it.projection, it.runs, nanos, it.isTried));
+    change(kind, it -> new Costs(it.projection, it.runs, nanos, it.sourceRuns + 1, it.isTried));
   }
 
   /** Whether the form should be run once on the source, only to learn what that takes. */
@@ -78,6 +92,6 @@ final class RouteCosts {
   }
 
   void noteTrial(Kind kind) {
-    change(kind, it -> new Costs(it.projection, it.runs, it.source, true));
+    change(kind, it -> new Costs(it.projection, it.runs, it.source, it.sourceRuns, true));
   }
 }

@@ -2,6 +2,7 @@ package io.spinecut.cluster.queries;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RouteCostsTest {
@@ -40,6 +41,43 @@ class RouteCostsTest {
     costs.ranOnProjection(KIND, 60 * MILLI);
     costs.ranOnProjection(KIND, 60 * MILLI);
     assertThat(costs.wantsTrial(KIND)).isFalse();
+  }
+
+  @Test
+  void aProjectionThatLostWhileColdWinsOnceItIsWarm() {
+    assertThat(routes(60, List.of(200, 120, 90, 30), 20)).isEqualTo("ppsssspssssssssppppp");
+  }
+
+  @Test
+  void aProjectionThatStaysDearerIsReadEverMoreRarely() {
+    assertThat(routes(60, List.of(120), 1_000).replace("s", "")).hasSize(10);
+  }
+
+  @Test
+  void aProjectionThatIsFarDearerIsNotReadAgain() {
+    assertThat(routes(10, List.of(120), 1_000)).isEqualTo("pp" + "s".repeat(998));
+  }
+
+  /**
+   * A letter for the route of each query, once the source's cost is known.
+   *
+   * @param projectionMillis what its runs take in turn. Later ones take as long as the last
+   */
+  private String routes(int sourceMillis, List<Integer> projectionMillis, int queries) {
+    costs.ranOnSource(KIND, sourceMillis * MILLI);
+    var routes = new StringBuilder();
+    int projected = 0;
+    while (routes.length() < queries) {
+      if (costs.prefersSource(KIND)) {
+        costs.ranOnSource(KIND, sourceMillis * MILLI);
+        routes.append('s');
+      } else {
+        int at = Math.min(projected++, projectionMillis.size() - 1);
+        costs.ranOnProjection(KIND, projectionMillis.get(at) * MILLI);
+        routes.append('p');
+      }
+    }
+    return routes.toString();
   }
 
   @Test
