@@ -9,6 +9,7 @@
 | `for $a in //t, $l in $a/l` and a join, listed | another order, where one `t` lies in another | `NestedLoops` had its own idea of what is listed, narrower than that of `RowOrder` | it is `RowOrder` that says so, of the finished query |
 | A look-up by `if (…) then "other" else $k`, `$k[…]` or `… ! $k`, or by `$k` after a second `group by` | looked up the group's key | a key is known by the identity of its shape, which those handed on | only a `let` of the bare variable keeps that identity |
 | A look-up by `string($m/@s)`, where `$m` may be empty | missed the rows whose key is `""` | no row leads to no siblings | after a `let`, the value must be a path from the variable |
+| A path from the nodes that groups return, as in `(… return $r[1])/@id` or `$g/../@budget` | had them in the order of keys, and a shared ancestor once for each | one group's shape stood for that of all groups | such nodes are of several rows, and in no order |
 | `count(for $a in //t return $a//p[l/@fk = SET])` | counted a `p` once | the loop was read as a set | only if it returns its row, or steps to children |
 | A `let` that fails, between nested loops | answered | it was bound after the second loop, so not for an owner with no rows | only paths to members, and their counts, are moved |
 | `/d/p/concat(@s, position())` as distinct values, or as a semi-join's set | took every position for 1 | the step became a key, which is made from one row | declined, for words too |

@@ -84,9 +84,13 @@ final class Groups {
     rewrite.useKey();
     rewrite.replace(flwor, () -> overGroups(flwor, aggregate, part, counts));
     Shape items = coverage.flwor(aggregate.rest(), flwor.result(), scope, false);
+    if (items.items() == Coverage.Items.VALUES) {
+      return items;
+    }
     // Each of a row's words has its own copy of the row, so no node may leave the group.
-    Coverage.require(part.side().words() == null || items.items() == Coverage.Items.VALUES);
-    return items;
+    Coverage.require(part.side().words() == null);
+    // The nodes of all groups come from several rows, and lie in the order of their keys.
+    return items.several();
   }
 
   /**

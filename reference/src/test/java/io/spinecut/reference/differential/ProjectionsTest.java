@@ -211,6 +211,10 @@ class ProjectionsTest {
           <d><p s="a" n="1"/><p s="a" n="2"/><p s="b" n="0"/></d> ~ for $k in distinct-values(/d/p/concat(@s, position())) return [$k]
           <d><p s="a" n="1"/><p s="a" n="2"/><p s="b" n="0"/><c s="a2"/><c s="b3"/></d> ~ count(distinct-values(/d/p/concat(@s, position())))
           <d><p s="a" n="1"/><p s="a" n="2"/><p s="b" n="0"/><c s="a2"/><c s="b3"/></d> ~ count(/d/c[string(@s) = /d/p/concat(@s, position())])
+          <d><p k="b" id="1"/><p k="a" id="2"/><p k="b" id="3"/></d> ~ (for $r in /d/p group by $k := $r/@k return $r[1])/@id/string()
+          <d><p k="b" id="1"/><p k="a" id="2"/><p k="b" id="3"/></d> ~ let $g := (for $r in /d/p group by $k := $r/@k return $r) return string-join($g/@id)
+          <d><p k="a" n="5"/><p k="b" n="1"/><e z="100"><c k="a" n="9"/><c k="b" n="2"/></e></d> ~ let $g := (for $k in distinct-values(/d/p/@k) return /d/e/c[@k = $k]) return sum($g/../@z)
+          <d><p k="a" n="5"/><p k="b" n="1"/><e z="100"><c k="a" n="9"/><c k="b" n="2"/></e></d> ~ let $g := (for $r in /d/p group by $k := $r/@k return /d/e/c[@k = $k]) return count($g/ancestor::*)
           """)
   void repeatsOrderAndErrorsAreThoseOfTheSource(String text, String query) {
     var _ = isServedByAWish(text, query);
