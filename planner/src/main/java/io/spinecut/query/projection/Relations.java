@@ -87,7 +87,7 @@ final class Relations {
                 : keys(scan, onward));
       }
     }
-    return found;
+    return List.copyOf(found);
   }
 
   /** A condition on the key's own value becomes one on its row. */
