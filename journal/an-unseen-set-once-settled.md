@@ -36,7 +36,7 @@ Neither profile has one dear place. The largest is a top ten's ranks of single r
 
 ## A projection that lost while it was cold
 
-A second run had `leastTaskMillis=5`, as for a document ten times the size, and a busier host. Four questions then read the source though they wanted a projection that was listed, and a fifth read its own in two runs of eight.
+A second run was on a busier host. It was meant to have `leastTaskMillis=5`, as for a document ten times the size, but `up` doesn't hand `SPINECUT_JAVA_OPTS` to its nodes, so it may have had the default. Four questions then read the source though they wanted a projection that was listed, and a fifth read its own in two runs of eight.
 One was `stations-with-bad-timing`, which the first run had at 210 on the projection and 382 on the source.
 
 The [choice between them](choosing-projections.md#the-source-or-the-copy) compared the projection's least run, of two, with the source's latest. A form's second run still costs twice its settled time.
