@@ -1,6 +1,6 @@
 """Splits queries' waits by phase and by what the workers did. Times are in milliseconds.
 
-docs/internals/benchmarks.md, "Where the time goes", defines each column.
+journal/reading-the-benchmarks.md defines each column.
 """
 
 import math

@@ -1,7 +1,7 @@
 # Appends
 
 How `--append` and `--under` were built, and where that departs from [the design](segments.md). The problem: adding 0.35 MB to a document of 284 MB stored 276 MB more.
-[docs/reference/appends.md](../docs/reference/appends.md) has the figures of the result. *Estimate* marks what was worked out and not run. The designs below were compared on paper, and only the chosen one was built.
+[The result](#the-result) has the figures. *Estimate* marks what was worked out and not run. The designs below were compared on paper, and only the chosen one was built.
 
 ## The splice
 
@@ -73,6 +73,40 @@ Only whole subtrees could be skipped before, and a chain's tiles have none. The 
 A wrong guess: that chunks which are sealed and then replaced could stay in their group for the healer to delete. A folder with one chunk too many counts as no copy. So they are sealed among the drafts, and one that is replaced unforeseen is listed without pieces.
 
 A fault in the new simulation, not in the system: 2 of 100 schedules never ended, since they had removed a version before its client had the reply, and the client retried `UPLOAD_CLOSED` for ever. It now stops there, which passes only if that version was removed. Another model checked the change.
+
+## The result
+
+By `spinecut bench appends`, with all nodes on one host. A wait is the client's, with the query that finds the target. The last column compares three queries with one ingest of the same text, by the median of 41 runs each.
+
+| First version | Appends | Median wait, ms | Longest | Queries ÷ one ingest | Runs |
+|---|---|---|---|---|---|
+| 1 GB of JSON Lines | 20 of 1 MB, at the root | 252 to 332 | 606 | 0.89 to 1.09 | 3, on 32 cores |
+| 1 GB of chain | 20 of 1 MB, at the tip | 308 to 346 | 641 | 1.05 to 1.15 | the same; queries in 1 |
+| 20 MB of threads | 1,000 of 30 KB, at the root | 210 | 2,424 | 0.82 to 1.14 | 1, on 4 cores of an overloaded host |
+| 50 MB of threads | 1,000 of 10 KB, anywhere | 346 | 4,891 | 0.94 to 1.05; before compaction 1.14 to 1.41 | 1, on 3 such cores |
+
+By `spinecut bench append-stream`, with ten nodes on one host of 32 cores and one disk, 100 writers make 116 to 144 small appends a second, with a p99 of 0.8 to 1.1 s. A query of 10 ms takes 40 to 50 on that document, and 30 on another.
+
+## The rules as tuned
+
+A document's versions commit one at a time. If that queue stands still for 20 s, an append goes ahead, and starts over if another commits first. An append's segment has these chunks:
+
+| Chunks | When |
+|---|---|
+| The source's | always |
+| The one with the target, again | unless the last thing in the target is in another piece, as it is after an earlier append there |
+| The one with the target's last text, again | if a text joins it |
+| Small ones, merged with the source's | if each is at most half as large again as what has been merged so far, up to the size that an ingest would choose. So few small chunks remain, and a node is written about once more for each two doublings of its chunk |
+
+If appends never pause, a compaction that is due takes a turn among them about every 30 s. Once an append has overtaken it, it takes one at once and in each later pause. It takes one every 5 s while replaced chunks take more space than the version.
+A turn writes up to about 32 MiB of source for each worker, and appends wait for it, 10 s at most. One that takes longer is given up, and the next writes less. If not even a chunk fits, the next comes after ten minutes.
+
+| Written again, in document order | When |
+|---|---|
+| Chunks in which appends have left gaps, and the small ones that fill those | There are four gaps or more, they are estimated to slow a query by a twentieth, and the version has not been compacted before, except in a turn that had no room for them all |
+| The rest of a segment of which over a quarter has been replaced, so that it can be deleted | The document has one version, or a `spinecut keep` |
+
+An append also reads the earlier version if it goes under the leaf that has a name's least or greatest number, since `describe` needs the next.
 
 ## Left to do
 

@@ -46,6 +46,19 @@ An empty cluster's backup is refused where there are others. Otherwise the night
 
 A worker reads its own copy, checks its CRC, and computes an MD5 for the store and a SHA-256 for the signature. Those two digests bound it at a few hundred MB/s a core.
 
+## Under faults
+
+`check backup` takes backups beside five writers while machines are killed and paused, and restores the last one that met a fault. It has found no bug yet.
+
+It doesn't use the load of `check faults`. Those clients remove a version as soon as the next is stored, and one that is removed during a backup may be left out, so almost nothing could be required.
+Here each document has one writer, which keeps twelve versions and never removes the latest. The backup's moment is unknown, but is no earlier than the start of any write that it has. Whatever was acknowledged before that must be there too, in every document.
+
+| Planted fault | The checker said |
+|---|---|
+| The index is written before the files | a killed backup got `BAD_BACKUP`, not `NO_SUCH_BACKUP` |
+| A document's oldest version is left out | `version 1 is missing` |
+| A document's IDs are left out | a repeated update made a second version |
+
 ## What appends keep for the catalog's backups
 
 A backup of the data needs none of it: it holds its versions only while it copies. A restore of the catalog alone still does, since it reads the workers' files. That is the only restore which keeps query IDs, and the way back from an upgrade.

@@ -32,3 +32,10 @@ after the first had been acknowledged. It fails over only if the connection was 
 **Measured** with `bench busy-hour --size 50MB --fault pause-coordinator,…` on 8 cores of a heavily
 loaded 32-core AMD EPYC VM, two runs: the worst extra wait was 604 and 766 ms with a coordinator
 paused, and 105 and 170 ms with one killed.
+
+## The Java client's timeouts, as tuned
+
+A connection may stand still for 10 s more than a request's `wait`, for 20 s in any other `GET`, and for 60 s in other requests.
+An upload also gets a second for each of its first 256 MiB and 4 s for each GiB, and its time starts again whenever its [`activity`](../docs/reference/ingest.md#the-http-protocol) changes. Comparing a compressed source with its ID's version may take an hour.
+Before a download it has 30 s, or five minutes if a query selects the subtrees, and only a failed probe ends that wait in an error. Within a reply it has 45 s.
+An export goes on elsewhere after 10 s without a byte from a coordinator that fails its probes, or 45 s from any.

@@ -49,6 +49,34 @@ Two long lists compared in every record cost 500 to 1,600, about half of it in n
 | For up to one row in 64, find each mark's parent or children by walking the links beside it | We reckoned 15 ns a mark against 0.44 a row. `largest-clades-of-a-mutation` took 0.91, others up to 1.12, and 97 forms on trees together 1.01. It was removed |
 | A maximum over runs without a branch | 0.90 on one form and 1.15 on another, so it was removed |
 
+## Distinct values of a record
+
+A later round of 51 model-written questions found `count(distinct-values(lines/_/procedure))` at 360. Each value was spelled, hashed and chained to its record.
+A dictionary's codes already tell equal values apart, and so do stored integers (`ValueCodes`). A record's members come together, so one loop without a branch counts them. Cells also no longer move their codes up a path before anybody asks for them.
+
+Both builds took turns in one process, on an Intel VM at a load of over 100. The ratio is the median of 20 or more pairs.
+
+| Form | Before | Ratio with stored codes | With the loop too |
+|---|---|---|---|
+| a match's distinct players | 218 | 0.50 | 0.35 |
+| a claim's distinct diagnoses | 152 | 0.65 | 0.48 |
+| a claim's distinct procedures, which are integers | 293 | 0.71 | 0.51 |
+| `best-recorded-unreviewed` | 207 | 0.84 | 0.83 |
+| `international-teams` | 69 | 0.97 | 0.89 |
+| `late-goals-by-substitutes`, which only has the lazy codes | 210 | 0.98 | 0.97 |
+
+That round left these slow ways:
+
+| Form | Cost | Where its time goes |
+|---|---|---|
+| any distinct count within a record | a second pass | the first only looks for records with over 4,096 values. A plan could assume that there are none, but a wrong guess would waste a whole pass |
+| `=` with the values of all ancestors, on long chains | 4,500 | three passes, with an exchange |
+| a node's list against its parent's | 590 to 1,300 | the first item and the rest are compared apart, and each numbers the parent's values |
+| distinct values below nodes that nest | 600 | a sweep of objects over every row |
+| `string-join` of a list in every record | 580 | each item is concatenated with the separator and then copied twice. In a top ten, the check on its length joins the losers' too |
+
+Choosing a tile's paths is a fifth of the dear forms on records, with no line over 1.1%. The forms on trees are as flat, at 110 to 285. We changed neither.
+
 ## Absent words
 
 An absent word and `=` on generated prose [had gone from 3 to 9](the-word-index.md). For the absent word the index is only a quarter of that, and choosing the tile's view is over a third.

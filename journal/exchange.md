@@ -96,7 +96,7 @@ On 16 machines of 4 cores with heaps of 256 MB, 100 million distinct ids took 5 
 
 ## On 20 GB, with a worker killed
 
-[The figures](../docs/reference/scaling.md#large-answers) are from 8 machines of 4 cores and 150 million posts. Ingest through one stream took 147 s. A script on the victim's machine watched the query's
+[The figures](scaling-before-0.6.md#large-answers) are from 8 machines of 4 cores and 150 million posts. Ingest through one stream took 147 s. A script on the victim's machine watched the query's
 progress, and killed the worker once a fifth of a chosen superstep's tasks were done.
 Making its runs again took at most 2.6 s.
 

@@ -292,5 +292,5 @@ On host B in its slow hour, set up as for [the busy hour](#the-busy-hour):
   214 to 262 ms, with a median of 252.
 - **An idle worker** of 2 threads is 194 MB resident 150 s after its start, and a catalog node 300 MB. Little of that is heap:
   [the journal](the-jit.md#memory) has the parts.
-- **TLS on the API** has [its own measurements](../docs/reference/security.md#the-cost-of-tls-on-the-api). Mutual TLS between nodes is on in
+- **TLS on the API** has [its own measurements](transport-security.md#tls-on-the-api). Mutual TLS between nodes is on in
   every figure here.

@@ -57,7 +57,7 @@ No answer that could be judged was wrong, and nothing acknowledged was lost. The
 The run on 2512c871 was probably starved. Even a5670f57 took 94 s for the first step, not 40, and other programs were using the same cores, at a higher priority. The same seed got past that round once they had left.
 Three appends that the clients had given up then committed, so answers on those versions couldn't be judged. Three more runs were broken off for slowness, and not judged.
 
-The `nest` on 59b3b815 had run for about 50 s when all nodes were killed. It [started again](../docs/reference/known-issues.md) some 30 s later, and was in its last stage at the limit. The promises put no bound on that.
+The `nest` on 59b3b815 had run for about 50 s when all nodes were killed. It [started again](../docs/reference/slow-cases.md#slow-cases) some 30 s later, and was in its last stage at the limit. The promises put no bound on that.
 
 ## Finds
 

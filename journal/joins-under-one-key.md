@@ -57,7 +57,7 @@ On three workers that shared four cores of that host with five coordinators, `be
 There the readmissions lose their exchange, but hardly any task time. We don't know why that is four times the figure above. The corrections are six times theirs, so small tasks may be part of it.
 The first askings run cold code, since a worker's warm-up has no local join. No run on many machines was made.
 
-**So local pairs miss the aim of 100.** They cost about 350 ns for each row that has partners, and the profile is flat: each value that crosses takes four scans of objects, and a condition on two JSON dates has five such values. Finding positions is a tenth.
+**So local pairs at first missed the aim of 100.** They cost about 350 ns for each row that has partners, and the profile is flat: each value that crosses takes four scans of objects, and a condition on two JSON dates has five such values. Finding positions is a tenth.
 
 | Change | By itself |
 |---|---|
@@ -65,6 +65,30 @@ The first askings run cold code, since a worker's warm-up has no local join. No 
 | a partner's value is found once for all its pairs | 28,300 to 8,300 with about 50 pairs a row; 272 to 258 on the readmissions, which is noise |
 | a key of several parts | 7,005 to 531 on the duplicates |
 | a parent's object without a sweep of the tile | within the noise, and left out |
+
+## Partners as columns
+
+The readmissions were still the dearest settled form of the seen sets. **The factor of four on a cluster was mostly cold code and waiting for a core:** three workers reported 590 task ms a GB once warm, of which their task threads ran for 340, against 260 in one process.
+
+We had called the profile flat, and the cost one for each row with partners. But only one claim in twenty is a stay, and the work was for each row of the tile: five scans of objects, and the positions of all its nodes.
+None of that is needed when a row's partners lie in its own tile. Sets already remember their members, for [comparisons within records](comparisons-within-records.md), and the list of partners now does too.
+So the partners' rows are found once (`NearPartners`), and each value moves as a column. Two times are then compared as they are stored. Only a key that goes on in another tile still takes objects.
+
+Thread CPU ms in tasks for each GB of source, on the projections of 100 MB of claims. Both builds took turns in one process, on an Intel VM at a load of over 100. Cells are medians of 15 or more pairs, with equal answers.
+
+| Question | Before | After |
+|---|---|---|
+| `join-readmissions` | 271 | 93 |
+| pairs of stays with different payers | 160 | 38 |
+| pairs of stays, by both payers | 308 | 77 |
+| a sum over the matches above a hundredth of the row's amount | 189 | 77 |
+| a test of both sides' strings, concatenated | 161 | 78 |
+| a member's first dental claims | 166 | 106 |
+| pharmacy claims after a stay, summed by state | 838 | 392 |
+| duplicates by member and provider, with every row on both sides | 1,754 | 901 |
+
+The readmissions took 0.41 of their time by this change alone. The table also has two smaller ones: a row's constant goes to its pairs as a constant, and its wide number without an object. The second took the sum from about 140 to 77.
+The pharmacy claims are summed once each, so their pairs are grouped by position, in two passes. The duplicates have so many pairs that comparing their ids is three quarters of the time. No run on a cluster was made afterwards.
 
 ## The count
 

@@ -106,3 +106,16 @@ Even with ranking for free, the other stages would take 15 s of the 12.5 that th
 5. Record the spools in the catalog, so that another coordinator can go on.
 6. The coordinator keeps an index of every block, which is some millions for 100 GB of rows.
 7. Rows over 256 KiB, and declarations of namespaces that stay on their elements, both need a reader other than `serialize`.
+
+## The stages, as built
+
+| Stage | What the workers do |
+|---|---|
+| reading | run a query, and store its rows. For a nest, those are each row's id, its parent's id and its text |
+| matching | bring each id together with its children, by hash. That tells every row's start and end what follows it in the new text, which makes one list: the tree's Euler tour |
+| ranking | find each link's offset in the text. A round joins a third of the links to their neighbours, whatever the tree's shape, until one task can hold the rest; as many rounds then undo that. Links within one task's rows take no round |
+| placing | send each row to its offset |
+| writing, sealing | make chunks of the text, as in an ingest |
+
+Work is linear in the rows, and 300 million would take 20 rounds of ranking each way. A task takes up to 131,072 rows (`-Dspinecut.nest.taskRows` on coordinators) or 8 MiB, and needs about 25 MB of heap.
+What a round makes is kept on three machines until it has been read, so a lost worker costs only the tasks that it was running. A task that takes far longer than the others is also given to another worker. After a lost coordinator, the clients start the work again on another.

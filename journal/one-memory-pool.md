@@ -29,3 +29,27 @@ The first two rows' fractions are in `HeapShare`. The others are still where the
 | The numbers of threads that tokenize and fetch | Their buffers outlast each use. If the 80 MB of two tokenizers were reserved beside 64 MB of slices, a worker of 256 MB would have 9 MB of its pool left |
 | The outputs that wait for one query's merging | It is a limit for each query, at which tasks are sent in waves |
 | A worker's runs for exchanges, a quarter of the heap's size | It is the point at which they go to disk |
+
+## The limits
+
+A use also gets one request of any size if it has no other, so no two uses wait for each other. Caches lose a quarter of their limit for each quarter of the pool that is reserved, and keep the last.
+
+| Node | Use | Most of the heap | Beyond that |
+|---|---|---|---|
+| coordinator | bodies of requests; admitted queries | 1/128 each, and 16 MiB at least | refused |
+| | large inputs and outputs of tasks, on their way | 1/32 and 1/16 | wait |
+| | look-ups of answers; pages being read | 1/16; 1/8 | wait up to 30 s |
+| | replies that nobody has read; downloads | 1/8; 1/4 | refused |
+| | buffers of uploads and exports | 2/15 | refused |
+| | small appends that wait for their commit | 1/32 | are stored one by one |
+| | unpacking; reading DTDs, long tags and Parquet; DTD files | 1/4; 1/4; 1/16 | refused |
+| | cached manifests; sets of documents | 1/4; 1/8 | evicted |
+| | cached checkpoints, answers and later pages | 1/32 each | evicted |
+| worker | large requests | 1/16 | wait |
+| | [runs of groups; merged partitions](../docs/internals/exchange.md) | 1/16 each | go to disk; are merged again |
+| | merges of a sorted result | 1/3 | wait |
+| | slices, seals and conversions | 1/4 | wait |
+| | reading [fetched sources](../docs/reference/object-stores.md) | 1/3 | refused, and tried again |
+| both | idle buffers | 1/8 | evicted |
+
+A coordinator's slices, a worker's replies with rows, and most runs of groups lie outside the heap, up to 4/15, 1/8 and 1/4 of its size. The buffers that threads keep aren't reserved: a worker starts only as many threads for ingest as its heap can bear.

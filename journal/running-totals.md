@@ -45,6 +45,16 @@ in the last of two or three runs. DuckDB read a table in memory. Every answer wa
 
 The second column also sorts numbers without hashing them, and its rank compares with `number()`. The third writes the results in sorted order, and ran under a lighter load, so that change's own gain isn't known.
 
+In elapsed seconds, the slower of two runs:
+
+| | Spinecut | DuckDB |
+|---|---|---|
+| A running total in 40 uneven groups | 2.5 | 1.9 |
+| The same in 200,000 | 2.0 | 1.2 |
+| `count` after one sort of all rows | 3.5 | 0.9 |
+| Ranks in 40 groups | 2.5 | 0.5 |
+| The mean length of a session | 7.1 | 1.8 |
+
 **The aim of being no slower than DuckDB is missed,** by 1.3 to 5 times in elapsed time. Sorting and totalling were 24% of the samples for the second column. Most of the rest is the exchange:
 rows go to their partition, the results are partitioned again by row, and each later pass asks for them again. Sessions do that three times. To close the gap, the rest of the query would have to run on the sorted rows, in their partition.
 

@@ -49,7 +49,7 @@ Copying and checking are now about a third, and so is the scan. Its rounds wait 
 
 ## Against the release
 
-Every run behind [the table in the docs](../docs/reference/performance.md#plain-shapes), on commit 527a8331, with both engines on the same three cores at a load of 120 to 190:
+Every run behind [the table in the docs](performance-before-0.6.md#plain-shapes), on commit 527a8331, with both engines on the same three cores at a load of 120 to 190:
 
 | | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 |
 |---|---|---|---|---|---|---|

@@ -72,7 +72,7 @@ Bounds are cut at 256 bytes, so keys that all share a longer start give one merg
 What is left is flat. Of the workers' samples, 46% are in tasks (a fifth of that compression), 14% in merges, and the rest in TLS, gRPC and files. That is 2 µs a row unsorted and 3.6 sorted,
 and all of it divides by the workers. A coordinator spends 0.35 µs a row.
 
-On 16 machines ([the figures](../docs/reference/scaling.md#large-answers)) storing ran at 12 million rows a second unsorted and 4 sorted, and the download took longer than that: about 150 MB/s
+On 16 machines ([the figures](scaling-before-0.6.md#large-answers)) storing ran at 12 million rows a second unsorted and 4 sorted, and the download took longer than that: about 150 MB/s
 of CSV with four ranges in flight. It wasn't profiled there. More ranges in flight would be the first thing to try for the goal.
 
 Not tried: tasks that hand whole columns to the encoder; faster levels of compression; showing the first ranges of an unsorted result while later ones are stored, which would take a
@@ -103,3 +103,20 @@ A worker refused a result's file only at its last 64 MiB. So any reader could fi
 An upload's ID now starts with a hash of its user, so a restarted worker recounts from its folders. Files that are being written aren't counted, so a share can be passed by a few.
 
 A task that found no room on any copy had ended its query with `CHUNK_UNAVAILABLE`, on which the command line doesn't fall back to pages. Only a want of machines had been named. The cause now comes through.
+
+## The steps, as built
+
+1. Each task writes its rows as bytes, with a key whose bytes have the rows' order. It sorts 7 MB at a time into a **run** of compressed blocks,
+   puts those on the workers, and returns only where they are. A few rows travel in its reply instead.
+2. Runs that overlap no other are the result as they are, which is the rule without `order by`. The coordinator cuts the others into ranges of keys,
+   from the blocks' bounds alone, and workers merge the ranges side by side. If too many runs overlap for a merge's memory, groups of them go first.
+3. Once every block is synced on three machines, or on the rest if dead or full ones leave fewer, the catalog records the index with each block's checksum. Only then is a row shown.
+   A table of up to 512 KiB is inside its index, and has no files.
+4. A coordinator fetches blocks, checks them, and formats up to eight at a time. Its downloads share a quarter of its heap, and one user's take three quarters of that at most.
+   A download that doesn't fit gets 429 `TOO_MANY_TRANSFERS`. So does a page whose turn takes 30 s, or whose reply finds an eighth of the heap taken by replies that nobody has read yet.
+
+In the catalog a result is an upload that never commits. Use renews its lease, and its files are deleted when that ends: **an hour after the last use**,
+or on `DELETE`, which the command line and the Python client send when they are done. `rm` doesn't delete them, so a download outlives its version.
+The healer repairs and drains them meanwhile. What a coordinator had half stored when it died goes after five minutes (`-Dspinecut.results.scratchLeaseMillis`).
+
+A block or merge whose connection fails is sent again up to three times within 5 s, if its worker answers a ping. With no machine spare, a worker that is silent for 4 s fails the attempt.

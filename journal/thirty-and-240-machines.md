@@ -86,7 +86,7 @@ One run of 180 s a phase, on 88a8f102, before most of the work on groups and sca
 | 0.5.0 | 108, 110, 103 | 1,745, 1,484, 1,264 | 1,885, 1,601, 1,662 | 110, 103, 103 |
 | b113f367 | 74, 151, 72 | **1,810, 960, 2,543** | **7,637**, 1,076, **14,561** | 74, 65, 106 |
 
-Seven of 29 forms had over 1.2 times the release's task time, `logging-delay` 1.87. We suspect the rebuilds after a new version, which now share the cores with long queries, but kept no trace.
+Seven of 29 forms had over 1.2 times the release's task time, `logging-delay` 1.87. We suspect the rebuilds after a new version, which now share the cores with long queries, but kept no trace. [That was the cause](builds-after-a-new-version.md).
 
 Then the same set one question at a time, on ec608fe0: `bench analysts --set 6 --seed 4471 --size 1GB --workers 4 --runs 15`, three times in turn. The mean task ms a GB fell from 245–260 to 127–163.
 We meant to turn projections off, but `up` doesn't hand `SPINECUT_JAVA_OPTS` to its nodes, so builds may have run beside the questions. Four forms were over 1.2 times the release, none with overlapping ranges:

@@ -51,6 +51,9 @@ One loopback cluster had a catalog node, three workers, and two coordinators tha
 `bench busy-hour --size 4MB --seed 5 --cores 6 --seconds 20 --rate 10`, whose p99 is the second worst
 of 170 waits.
 
+So TLS costs an upload about 1.8 s of the coordinator's CPU for each GB. Not measured: a real network, where a handshake adds round trips;
+large documents or answers in the busy hour; and a single `spinecut query` on a new connection.
+
 The runs below came first, and warmed the JIT compiler. They were
 on the same processes, which had `warmup = off`. Each pair of runs swapped which side went first.
 

@@ -32,3 +32,10 @@ the catalog or the workers is idle, and would attract every upload. One that giv
 - A coordinator that is slow for a reason that the figure doesn't show, such as a thin link, keeps its even share of the uploads.
 - Compressed files, which can't go back cheaply, and the Python client, which sends one `PUT`, take coordinators in turn.
 - Past 128 GiB a slice may be longer than a pipe can go back, so the upload stays where it is.
+
+## The rule as tuned
+
+A pipe goes to the coordinator with the most cores for each upload or export. While it waits for its coordinator more than for its
+source, it compares loads every few seconds, and moves if it shares its coordinator and would get 1.3 times the share elsewhere.
+A move sends up to one slice again. A pipe stays where it is after 128 GiB or after a failure. Files, and pipes that
+can't be split, go to the coordinators in turn.

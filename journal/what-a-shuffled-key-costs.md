@@ -75,7 +75,7 @@ The second, at d10dd446, has that day's changes to paths too, but not yet those 
 | | J2 | J4 | J5 | distinct | top ten | median | All 14: least; mean |
 |---|---|---|---|---|---|---|---|
 | c9469320 | 0.31 | 0.36 | 0.35 | 0.41 | 0.33 | 0.36 | 0.17; 0.47 |
-| [Now](../docs/reference/performance.md#json-events) | 0.53 | 0.55 | 0.52 | 0.48 | 0.51 | 0.50 | 0.27; 0.61 |
+| [Now](performance-before-0.6.md#json-events) | 0.53 | 0.55 | 0.52 | 0.48 | 0.51 | 0.50 | 0.27; 0.61 |
 
 Flat records of 2 GB, on the same cores with one seed, one run each: a5670f57 had 0.26 and 0.66, and d10dd446 has 0.33 and 0.77. The distinct count C4 waited 139 ms, and then 117. Most other waits there are a query's fixed cost.
 

@@ -50,7 +50,7 @@ The median is 39 times its limit on 30 workers, and 66 times on 470. The p99 is 
 
 ## The table
 
-It is of the two runs in bold, by `bench/traces.py table`. [Benchmarks](../docs/internals/benchmarks.md#where-the-time-goes) has the commands and defines each column.
+It is of the two runs in bold, by `bench/traces.py table`. [Benchmarks](../docs/internals/benchmarks.md#where-the-time-goes) has the commands, and [another entry](reading-the-benchmarks.md#the-columns-of-tracespy) defines each column.
 
 - A bold row is the mean of that many queries, and its *last* is their whole wait. The slowest 1% of a small class is one query.
 - *Coordinator* is ms of admission / planning / the pin and solving / parsing and combining / recording and HTTP. With the phases' *last*, that adds up to the wait. Phases under 0.5% of it are left out.

@@ -11,6 +11,4 @@
 **Tests.** The last cases of `values.xml.xq`, and `ClusterPurgeTest.aFollowUpThatAPurgeOvertakes…`. Both failed before the fixes.
 The latter holds the task before it opens its chunk, so the old code gave 404 there. Only the tester's script showed the value itself.
 
-**Open (purge/06).** A restored catalog keeps the segments that a forgotten append shares, since that may have been acknowledged. A purge waits for those files, and never gets to the results and the voters' logs. It should go on, and then name the folders.
-
-**Open.** Six window queries of 2 million rows at once on the default heap: two or three got a final `QUERY_OUT_OF_MEMORY`, though each fits alone. `Heap.blame` calls a query too large if a third of the heap is free once it has let go, and others may hold half.
+Two more finds have entries of their own: [a purge after a restore](purge-06-a-forgotten-append-stopped-a-purge.md), and [a query blamed for the heap of others](memory-a-query-was-blamed-for-others.md).

@@ -9,4 +9,4 @@ No worker had been called dead, no answer was wrong, and both acknowledged versi
 
 `spinecut check overload` also recovered by itself in each of three runs on three cores, with a machine killed meanwhile.
 
-**Verdict.** A cluster without cores is slow, and recovers when it has them. That breaks no promise, so it is now among [the slow cases](../../docs/reference/known-issues.md). The starving was one run, with no node killed, so the README still names it.
+**Verdict.** A cluster without cores is slow, and recovers when it has them. That breaks no promise, so it is now among [the slow cases](../../docs/reference/slow-cases.md#slow-cases). The starving was one run, with no node killed, so the README still names it.

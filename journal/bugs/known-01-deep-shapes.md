@@ -4,7 +4,7 @@
 
 **How it showed.** Chain over balanced, on 1 GB at 64 workers on one busy host: a group by depth 40 and 57, distinct depths 33 and 34, `=` in a window of 20 ancestors 4.3 and 4.5,
 and a page of `//_/sum((.//*)[1]/w)` 3.0. The brief allows 2. [The hunt](../hunting-for-deep-shapes.md#what-remains) had more cases on one core.
-[Performance](../../docs/reference/performance.md#a-chain-at-64-workers) has today's figures.
+[Performance](../performance-before-0.6.md#a-chain-at-64-workers) has today's figures.
 
 ## Groups by depth
 

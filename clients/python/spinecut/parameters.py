@@ -1,13 +1,14 @@
 """Writes a request's JSON, with the values of a query's external variables."""
 
 import json
-import sys
 from collections.abc import Iterable, Mapping
 from ctypes import c_float
 from decimal import Decimal
 from fractions import Fraction
 from numbers import Real
 from typing import Any
+
+from .libraries import if_imported
 
 Parameters = Mapping[str, object]
 
@@ -22,14 +23,14 @@ def to_json(value: object, doubles: bool = False) -> str:
 
     `doubles` says that its floats come from a column of that type.
     """
-    if "pandas" in sys.modules and value is sys.modules["pandas"].NA:
+    if (pandas := if_imported("pandas")) and value is pandas.NA:
         raise ValueError(f"a parameter can't be {value}{_DROP}")
-    if "pyarrow" in sys.modules and isinstance(value, sys.modules["pyarrow"].Scalar):
-        value = _unwrapped(value)
-    if "pyarrow" in sys.modules:
-        value = _decoded(value)
-    if hasattr(value, "__array__") and "numpy" in sys.modules:
-        array = sys.modules["numpy"].asanyarray(value)
+    if arrow := if_imported("pyarrow"):
+        if isinstance(value, arrow.Scalar):
+            value = _unwrapped(value, arrow)
+        value = _decoded(value, arrow)
+    if hasattr(value, "__array__") and (numpy := if_imported("numpy")):
+        array = numpy.asanyarray(value)
         doubles = array.dtype.name == "float64"
         value = _checked(value, array)
     for conversion in ("tolist", "to_pylist", "as_py"):
@@ -76,26 +77,25 @@ def _exact(value: Fraction) -> Decimal:
     raise ValueError(f"a parameter can't be {value}, which no decimal equals")
 
 
-def _unwrapped(scalar: Any) -> object:
+def _unwrapped(scalar: Any, arrow: Any) -> object:
     """What a scalar of Arrow holds. Its own `as_py` would widen a short float."""
-    types = sys.modules["pyarrow"].types
+    types = arrow.types
     if not scalar.is_valid:
         return None
     if types.is_temporal(scalar.type):
         raise TypeError(_NO_TIMES)
     if types.is_dictionary(scalar.type):
-        return _unwrapped(scalar.value)
-    if types.is_floating(scalar.type) and "numpy" in sys.modules:
-        return sys.modules["numpy"].array(scalar.as_py(), f"float{scalar.type.bit_width}")
-    return scalar.values if isinstance(scalar, sys.modules["pyarrow"].ListScalar) else scalar
+        return _unwrapped(scalar.value, arrow)
+    if types.is_floating(scalar.type) and (numpy := if_imported("numpy")):
+        return numpy.array(scalar.as_py(), f"float{scalar.type.bit_width}")
+    return scalar.values if isinstance(scalar, arrow.ListScalar) else scalar
 
 
-def _decoded(value: Any) -> object:
+def _decoded(value: Any, arrow: Any) -> object:
     """On the way to NumPy, a dictionary column's null would become one of its values.
 
     Arrow can't cast a dictionary of every type, so all but floats go one scalar at a time.
     """
-    arrow = sys.modules["pyarrow"]
     type_in_pandas = getattr(getattr(value, "dtype", None), "pyarrow_dtype", None)
     if isinstance(type_in_pandas, arrow.DictionaryType) or str(type_in_pandas) == "string_view":
         value = arrow.array(value)

@@ -3,7 +3,6 @@
 import os
 import re
 import selectors
-import sys
 import tempfile
 import uuid
 from collections.abc import Iterator, Sequence
@@ -15,6 +14,7 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Union
 
 from .errors import SpinecutError
+from .libraries import if_imported
 
 if TYPE_CHECKING:
     from pandas import DataFrame
@@ -148,7 +148,7 @@ def _partitioned(name: str) -> str:
 def _open(given: Any, cleanup: ExitStack) -> Source:
     if isinstance(given, (bytes, str, os.PathLike)):
         return Source(given)
-    is_frame = "pandas" in sys.modules and isinstance(given, sys.modules["pandas"].DataFrame)
+    is_frame = (pandas := if_imported("pandas")) and isinstance(given, pandas.DataFrame)
     if not is_frame and not (hasattr(given, "read") and isinstance(given.read(0), bytes)):
         raise TypeError("a source is a path, bytes, a binary file, a DataFrame or a list of them")
     copy = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="spinecut-"))) / "source"

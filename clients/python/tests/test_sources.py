@@ -58,9 +58,12 @@ class SourcesTest(unittest.TestCase):
                 self.client.ingest("binary", source)
         self.client.ingest("binary", b"ORC\tn\na\t1\n", format="csv")
 
-    def test_the_first_append_is_told_how_to_begin(self) -> None:
+    def test_a_first_append_stores_a_version_unless_it_has_a_target(self) -> None:
         with self.assertRaisesRegex(SpinecutError, "without --append.*--if-version 0"):
-            self.client.ingest("nightly", b"1", format="jsonl", append=True)
+            self.client.ingest("nightly", b"1", format="jsonl", append=True, under="/json")
+        for line in b"1", b"2":
+            self.client.ingest("nightly", line, format="jsonl", append=True)
+        self.assertEqual(self.client.scalar("nightly", "sum(/json/_)"), 3)
 
     def test_the_launcher_gives_each_conversion_the_modules_that_it_needs(self) -> None:
         (self.folder / "t.CSV").write_text("n\n1\n")

@@ -118,7 +118,8 @@ final class CrowdCommand extends RecordingCommand {
     }
   }
 
+  /** A question on a name that the document lacks would be answered with every worker paused. */
   private Ask ask() {
-    return Client.newAsk(DOCUMENT, false, Question.draw(random), 0);
+    return Client.newAsk(DOCUMENT, false, Question.drawWithoutFields(random), 0);
   }
 }

@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       RollbackCommand.class,
       StaleLeaderCommand.class,
       RestoreCommand.class,
+      BackupCommand.class,
       ThreeLostCommand.class,
       AppendsCommand.class,
       CrowdCommand.class,

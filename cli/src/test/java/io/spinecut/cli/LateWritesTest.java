@@ -44,13 +44,14 @@ final class LateWritesTest {
 
   @Test
   void aRefusedAppendStaysRefusedButItsIdCanRunAgain() throws IOException {
+    storeXml();
     rig.stall(0);
     Request append =
         rows(new Request("POST", "documents", "d", "append"), "1\n").header("Idempotency-Key", "k");
     assertThat(catchThrowableOfType(ApiException.class, () -> client.call(append)).code())
-        .isEqualTo("NO_SUCH_DOCUMENT");
+        .isEqualTo("WRONG_FORMAT");
     store("1\n");
-    assertThat(send(APPEND, KEY, "1\n")).contains("404", "NO_SUCH_DOCUMENT");
+    assertThat(send(APPEND, KEY, "1\n")).contains("400", "WRONG_FORMAT");
     assertThat(content()).isEqualTo("1\n");
 
     client.call(append.header("Spinecut-Upload", begin("uploads", "append")));
@@ -59,12 +60,13 @@ final class LateWritesTest {
 
   @Test
   void soItDoesIfAProxyHeldItsCopyBack() throws IOException {
+    storeXml();
     Request append =
         rows(new Request("POST", "documents", "d", "append"), "1\n").header("Idempotency-Key", "k");
     assertThat(catchThrowableOfType(ApiException.class, () -> client.call(append)).code())
-        .isEqualTo("NO_SUCH_DOCUMENT");
+        .isEqualTo("WRONG_FORMAT");
     store("1\n");
-    assertThat(send(APPEND, KEY, "1\n")).contains("NO_SUCH_DOCUMENT");
+    assertThat(send(APPEND, KEY, "1\n")).contains("WRONG_FORMAT");
     assertThat(content()).isEqualTo("1\n");
   }
 
@@ -75,6 +77,16 @@ final class LateWritesTest {
     var _ = begin("uploads");
     rig.catalog.removeDocument("d");
     assertThat(send(PUT, KEY, "1\n")).contains("UPLOAD_CLOSED");
+    assertThat(rig.catalog.documents()).isEmpty();
+  }
+
+  @Test
+  void norDoesAnAppend() throws IOException {
+    store("0\n");
+    rig.stall(0);
+    var _ = begin("uploads", "append");
+    rig.catalog.removeDocument("d");
+    assertThat(send(APPEND, KEY, "1\n")).contains("UPLOAD_CLOSED");
     assertThat(rig.catalog.documents()).isEmpty();
   }
 
@@ -103,7 +115,7 @@ final class LateWritesTest {
   void aRefusalEndsTheAttemptsThatCameBeforeIt() throws IOException {
     store("0\n");
     String upload = begin("uploads", "append");
-    client.call(new Request("PUT", "documents", "d").bytes("<r/>".getBytes(UTF_8)));
+    storeXml();
     assertThat(send(APPEND, KEY + naming(upload), "1\n")).contains("WRONG_FORMAT");
     store("0\n");
     assertThat(send(APPEND, KEY + naming(upload), "1\n")).contains("WRONG_FORMAT");
@@ -201,6 +213,10 @@ final class LateWritesTest {
 
   private void store(String text) {
     client.call(rows(new Request("PUT", "documents", "d"), text));
+  }
+
+  private void storeXml() {
+    client.call(new Request("PUT", "documents", "d").bytes("<r/>".getBytes(UTF_8)));
   }
 
   private String content() throws IOException {

@@ -1,6 +1,6 @@
 package io.spinecut.formats;
 
-/** A Jazzer target. docs/reference/formats.md says how to run it. */
+/** A Jazzer target. docs/internals/extending.md says how to run it. */
 public final class XmlFuzzTarget {
   private XmlFuzzTarget() {}
 

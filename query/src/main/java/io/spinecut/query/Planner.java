@@ -12,8 +12,8 @@ import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.AnyDocument;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.lower.value.ExactChecks;
 import io.spinecut.query.lower.value.Guarding;
-import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
@@ -63,7 +63,7 @@ final class Planner {
       WantedRows rows,
       @Nullable NameSearch search,
       SetPlan sets,
-      Scrutiny scrutiny,
+      ExactChecks exactChecks,
       boolean general) {}
 
   /** Stands for a layout in keys, which must not keep it in memory, and on workers. */
@@ -113,7 +113,7 @@ final class Planner {
         AnswerForm.EITHER,
         SetPlan.IN_PLACE,
         guarding,
-        Scrutiny.NONE,
+        ExactChecks.NONE,
         AnyDocument.AT_ALL,
         form.arguments());
   }
@@ -155,7 +155,7 @@ final class Planner {
       WantedRows rows,
       @Nullable NameSearch search,
       SetPlan sets,
-      Scrutiny scrutiny,
+      ExactChecks exactChecks,
       boolean general) {
     List<String> columns = query.columns();
     WantedRows wanted = columns == null ? WantedRows.FIRST : rows;
@@ -166,7 +166,7 @@ final class Planner {
             wanted,
             search,
             sets,
-            scrutiny,
+            exactChecks,
             general),
         form.arguments(),
         () -> {
@@ -175,17 +175,17 @@ final class Planner {
           Function<Guarding, Recipe> planner =
               guarding ->
                   Recipe.of(
-                      new Request(query.plan(), answer, sets, guarding, scrutiny, search),
+                      new Request(query.plan(), answer, sets, guarding, exactChecks, search),
                       columns == null ? List.of() : columns,
                       profile,
                       layout,
                       wanted,
                       form.arguments());
           // A join's number holds only for the guards of the plan that gave it.
-          return scrutiny.join() == 0
+          return exactChecks.join() == 0
               ? Guarding.closest(planner)
               : planner.apply(
-                  plan(form, query, layout, rows, search, sets, scrutiny.ofJoin(0), general)
+                  plan(form, query, layout, rows, search, sets, exactChecks.ofJoin(0), general)
                       .guarding());
         });
   }

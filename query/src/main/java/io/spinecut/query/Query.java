@@ -19,9 +19,9 @@ import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.logical.Source;
 import io.spinecut.query.lower.DeepStack;
+import io.spinecut.query.lower.value.ExactChecks;
 import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.ItemSets;
-import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.model.Answer;
@@ -35,6 +35,7 @@ import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
 import io.spinecut.query.physical.Provenance;
 import io.spinecut.query.projection.Definition;
+import io.spinecut.query.projection.MovedPaths;
 import io.spinecut.query.projection.Projection;
 import io.spinecut.query.projection.ProjectionRewrite;
 import io.spinecut.query.projection.Wishes;
@@ -117,17 +118,17 @@ public final class Query {
   /**
    * One way to run. Each of its parts only moves on, so a query has few of them.
    *
-   * @param doubted the joins that are still to come under scrutiny
+   * @param doubted the joins that are still to be checked exactly
    */
   private record Attempt(
       SetPlan sets,
       boolean general,
       Tactic tactic,
       @Nullable Query lazier,
-      Scrutiny scrutiny,
+      ExactChecks exactChecks,
       List<Integer> doubted) {
     Attempt(SetPlan sets, boolean general, Tactic tactic, @Nullable Query lazier) {
-      this(sets, general, tactic, lazier, Scrutiny.NONE, List.of());
+      this(sets, general, tactic, lazier, ExactChecks.NONE, List.of());
     }
 
     /** Why the query gave up an earlier attempt for this one. */
@@ -150,11 +151,11 @@ public final class Query {
     }
 
     Attempt with(Tactic other) {
-      return new Attempt(sets, general, other, lazier, scrutiny, doubted);
+      return new Attempt(sets, general, other, lazier, exactChecks, doubted);
     }
 
     Attempt withTests(List<Integer> tests) {
-      return new Attempt(sets, general, tactic, lazier, scrutiny.withTests(tests), List.of());
+      return new Attempt(sets, general, tactic, lazier, exactChecks.withTests(tests), List.of());
     }
 
     Attempt withJoins(List<Integer> joins) {
@@ -163,7 +164,7 @@ public final class Query {
           general,
           tactic,
           lazier,
-          scrutiny.ofJoin(joins.getFirst()),
+          exactChecks.ofJoin(joins.getFirst()),
           joins.subList(1, joins.size()));
     }
   }
@@ -288,7 +289,7 @@ public final class Query {
   public String outline(Layout layout) {
     Provenance provenance = new Provenance();
     Prepared prepared =
-        provenance.during(() -> prepare(layout, Page.FIRST, Scrutiny.NONE, false, false));
+        provenance.during(() -> prepare(layout, Page.FIRST, ExactChecks.NONE, false, false));
     return Outline.of(attribution(prepared.unbound, provenance));
   }
 
@@ -313,7 +314,7 @@ public final class Query {
 
   /** What the query takes on one document, whose layout may let it leave out checks and passes. */
   public String explain(Layout layout) {
-    return Explanation.of(prepare(layout, Page.FIRST, Scrutiny.NONE, false, false).plan);
+    return Explanation.of(prepare(layout, Page.FIRST, ExactChecks.NONE, false, false).plan);
   }
 
   /** Throws the query's error, if it has one, or whatever the executor throws. */
@@ -342,12 +343,13 @@ public final class Query {
     }
     try {
       return ProjectionRewrite.apply(written, projection)
+          .filter(_ -> !MovedPaths.mayFail(written, projection, version.profile()))
           .map(program -> new Query(source, program))
           .filter(other -> Objects.equals(other.accepted.columns(), accepted.columns()))
           .map(other ->
               new ProjectedQuery(
                   other,
-                  prepare(version, Page.FIRST, Scrutiny.NONE, false, false).hints,
+                  prepare(version, Page.FIRST, ExactChecks.NONE, false, false).hints,
                   () -> columnTypes(version),
                   nameCheck(version)));
     } catch (SpinecutException e) {
@@ -473,16 +475,16 @@ public final class Query {
         && with(sets.withCarefulPairs(), layout, page, attempt.general) instanceof Query other) {
       return attempt.with(other.sets);
     }
-    if ((plan.isHopeful() || driver.hasFailed(ItemSets.OVERFLOW::equals))
+    if ((plan.isSpeculative() || driver.hasFailed(ItemSets.OVERFLOW::equals))
         && gatheringByKey() instanceof Query other) {
       return attempt.with(other.sets);
     }
     // This document may leave room for a plan that doesn't fit on every one.
-    if (plan.isHopeful()
+    if (plan.isSpeculative()
         && with(SetPlan.BY_KEY, layout, page, attempt.general) instanceof Query other) {
       return attempt.with(other.sets);
     }
-    if (plan.isHopeful()
+    if (plan.isSpeculative()
         && with(sets.withCarefulPairs(), layout, page, attempt.general) instanceof Query other) {
       return attempt.with(other.sets);
     }
@@ -491,14 +493,14 @@ public final class Query {
             instanceof Query other) {
       return attempt.with(other.sets);
     }
-    Attempt closer = scrutinizing(attempt, driver.doubts());
+    Attempt closer = withExactChecks(attempt, driver.doubts());
     if (closer != null && fits(closer, layout, page)) {
       return closer;
     }
     if (attempt.lazier == null && lazier(layout, page, attempt.general) instanceof Query other) {
       return new Attempt(sets, attempt.general, attempt.tactic, other);
     }
-    if (plan.isHopeful() || driver.doubts().stream().allMatch(it -> it.join() != 0)) {
+    if (plan.isSpeculative() || driver.doubts().stream().allMatch(it -> it.join() != 0)) {
       throw inDoubt(driver);
     }
     // An error about a text node without a row would name its element, and whether it has a row
@@ -523,19 +525,19 @@ public final class Query {
   }
 
   /** Null unless the checks that have failed may pass in a plan that takes more care over them. */
-  private static @Nullable Attempt scrutinizing(Attempt attempt, List<Output.Doubt> failed) {
+  private static @Nullable Attempt withExactChecks(Attempt attempt, List<Output.Doubt> failed) {
     List<Integer> tests = failed.stream().map(Output.Doubt::test).filter(it -> it != 0).toList();
-    if (!attempt.scrutiny.tests().containsAll(tests)) {
+    if (!attempt.exactChecks.tests().containsAll(tests)) {
       return attempt.withTests(tests);
     }
     List<Integer> joins = failed.stream().map(Output.Doubt::join).distinct().toList();
-    return attempt.scrutiny.join() != 0 || joins.contains(0) ? null : attempt.withJoins(joins);
+    return attempt.exactChecks.join() != 0 || joins.contains(0) ? null : attempt.withJoins(joins);
   }
 
   /** Whether its plan is within the limits, and so are those for the joins that follow. */
   private boolean fits(Attempt attempt, Layout layout, Page page) {
     try {
-      var _ = prepare(layout, page, attempt.scrutiny, attempt.general, false);
+      var _ = prepare(layout, page, attempt.exactChecks, attempt.general, false);
       return attempt.doubted.isEmpty() || fits(attempt.withJoins(attempt.doubted), layout, page);
     } catch (SpinecutException _) {
       return false;
@@ -551,7 +553,7 @@ public final class Query {
           return null;
         }
         Query other = new Query(new Query(source, lazier), sets, kept, inquiries);
-        var _ = other.prepare(layout, page, Scrutiny.NONE, general, false);
+        var _ = other.prepare(layout, page, ExactChecks.NONE, general, false);
         return other;
       } catch (Refusal | SpinecutException _) {
         // With less reach it may fit.
@@ -566,7 +568,9 @@ public final class Query {
     if (error.code().equals(CarefulPairs.NEEDED)
         || (Heap.isTooLarge(error)
             && sets != sets.withCarefulPairs()
-            && prepare(layout, page, attempt.scrutiny, attempt.general, false).plan.listsPairs())) {
+            && prepare(layout, page, attempt.exactChecks, attempt.general, false)
+                .plan
+                .listsPairs())) {
       return attempt.with(sets.withCarefulPairs());
     }
     if (attempt.tactic.ranksFirst()
@@ -602,7 +606,7 @@ public final class Query {
     }
     try {
       Query other = new Query(this, plan, kept);
-      var _ = other.prepare(layout, page, Scrutiny.NONE, general, false);
+      var _ = other.prepare(layout, page, ExactChecks.NONE, general, false);
       return other;
     } catch (SpinecutException _) {
       return null;
@@ -624,14 +628,16 @@ public final class Query {
   }
 
   private Prepared prepare(
-      Layout layout, Page page, Scrutiny scrutiny, boolean general, boolean ranksFirst) {
-    return DeepStack.run(isDeep, () -> plan(layout, page, scrutiny, general, ranksFirst));
+      Layout layout, Page page, ExactChecks exactChecks, boolean general, boolean ranksFirst) {
+    return DeepStack.run(isDeep, () -> plan(layout, page, exactChecks, general, ranksFirst));
   }
 
   private Prepared prepare(
       Layout layout, Page page, Attempt attempt, @Nullable Provenance provenance) {
     Supplier<Prepared> planner =
-        () -> prepare(layout, page, attempt.scrutiny, attempt.general, attempt.tactic.ranksFirst());
+        () ->
+            prepare(
+                layout, page, attempt.exactChecks, attempt.general, attempt.tactic.ranksFirst());
     return provenance == null ? planner.get() : provenance.during(planner);
   }
 
@@ -654,7 +660,7 @@ public final class Query {
   }
 
   private Prepared plan(
-      Layout layout, Page page, Scrutiny scrutiny, boolean general, boolean ranksFirst) {
+      Layout layout, Page page, ExactChecks exactChecks, boolean general, boolean ranksFirst) {
     requireDocuments(layout);
     Advice advice = PLANNER.advise(form, layout);
     List<Misreading> misreadings = new ArrayList<>(misreadings(advice, layout));
@@ -670,7 +676,7 @@ public final class Query {
             WantedRows.of(page).rankingFirst(ranksFirst),
             search,
             sets,
-            scrutiny,
+            exactChecks,
             general);
     Arguments arguments = form.arguments().with(Advice.verdict(misreadings, source));
     Shelf shelf = givesScalar() ? null : page.shelf();

@@ -7,8 +7,8 @@ import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.function.TimeZones;
 import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.lower.value.ExactChecks;
 import io.spinecut.query.lower.value.Guarding;
-import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Output;
@@ -32,16 +32,16 @@ record Request(
     AnswerForm answer,
     SetPlan sets,
     Guarding guarding,
-    Scrutiny scrutiny,
+    ExactChecks exactChecks,
     @Nullable NameSearch search) {
   Output lower(Profile profile, Arguments arguments) {
-    Output output = Compiler.lower(plan, answer, sets, guarding, scrutiny, profile, arguments);
+    Output output = Compiler.lower(plan, answer, sets, guarding, exactChecks, profile, arguments);
     if (search == null) {
       return output;
     }
     List<Output.Check> checks = new ArrayList<>(List.of(search.check()));
     checks.addAll(output.checks());
-    return new Output(output.result(), checks, output.expanded(), output.hopeful());
+    return new Output(output.result(), checks, output.expanded(), output.speculative());
   }
 
   void write(DataOutput out) throws IOException {
@@ -50,7 +50,7 @@ record Request(
     out.writeByte(answer.ordinal());
     out.writeByte(sets.ordinal());
     out.writeByte(guarding.ordinal());
-    scrutiny.write(out);
+    exactChecks.write(out);
     out.writeBoolean(search != null);
     if (search != null) {
       search.write(out);
@@ -71,7 +71,7 @@ record Request(
         AnswerForm.values()[in.readByte()],
         SetPlan.values()[in.readByte()],
         Guarding.values()[in.readByte()],
-        Scrutiny.read(in),
+        ExactChecks.read(in),
         in.readBoolean() ? NameSearch.read(in) : null);
   }
 }

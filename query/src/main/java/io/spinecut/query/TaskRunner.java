@@ -8,6 +8,7 @@ import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Reduction;
 import io.spinecut.query.engine.Sweep;
 import io.spinecut.query.exchange.Site;
+import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.results.store.NoShelf;
@@ -40,6 +41,9 @@ public final class TaskRunner {
           HeapShare.SCRATCH.bytes() / 4 / Runtime.getRuntime().availableProcessors(),
           16 << 20,
           48 << 20);
+
+  /** With less, a query that can never fit would stay retryable on any busy worker. */
+  private static final long CROWDING_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
   /** The threads that plan reads end when they are idle. */
   private static final ThreadLocal<Scratch> PLANNING = ThreadLocal.withInitial(Scratch::new);
@@ -105,7 +109,7 @@ public final class TaskRunner {
    */
   public byte[] run(
       byte[] shared, int number, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
-    return guarded(shared, () -> attempt(shared, number, chunk, input, cancelled));
+    return guarded(shared, true, () -> attempt(shared, number, chunk, input, cancelled));
   }
 
   /**
@@ -134,6 +138,7 @@ public final class TaskRunner {
   public byte[] reduce(byte[] shared, int partition, byte[] input, BooleanSupplier cancelled) {
     return guarded(
         shared,
+        false,
         () ->
             reductions
                 .get(
@@ -143,7 +148,7 @@ public final class TaskRunner {
                 .run(partition, input, cancelled));
   }
 
-  private byte[] guarded(byte[] shared, Supplier<byte[]> work) {
+  private byte[] guarded(byte[] shared, boolean isSweep, Supplier<byte[]> work) {
     Supplier<byte[]> task =
         () -> {
           SpinecutException refusal = refused.getIfPresent(shared);
@@ -163,13 +168,15 @@ public final class TaskRunner {
     } finally {
       heap.readLock().unlock();
     }
-    return runAlone(shared, task);
+    return runAlone(shared, isSweep, task);
   }
 
-  private byte[] runAlone(byte[] shared, Supplier<byte[]> task) {
+  private byte[] runAlone(byte[] shared, boolean isSweep, Supplier<byte[]> task) {
     long allocated = Heap.allocatedByThisThread();
+    boolean wasCrowded = false;
     heap.writeLock().lock();
     try {
+      wasCrowded = isCrowded(shared, isSweep);
       forget();
       return task.get();
     } catch (SpinecutException e) {
@@ -178,11 +185,30 @@ public final class TaskRunner {
       }
       forget();
       SpinecutException refusal = Heap.blame(allocated);
+      if (wasCrowded || isCrowded(shared, isSweep)) {
+        refusal = Heap.full();
+      }
       refused.put(shared, refusal);
       throw refusal;
     } finally {
       heap.writeLock().unlock();
     }
+  }
+
+  /** Whether other queries hold so much here that a task which doesn't fit might fit alone. */
+  private boolean isCrowded(byte[] shared, boolean isSweep) {
+    return site != null
+        && site.runs().bytesBesides(Wire.decode(shared, in -> exchangeOf(in, isSweep)))
+            > CROWDING_BYTES;
+  }
+
+  private static long exchangeOf(DataInput shared, boolean isSweep) throws IOException {
+    var _ = Wire.readBytes(shared);
+    if (isSweep) {
+      var _ = Wire.readInt(shared);
+    }
+    Ticket ticket = isSweep ? Sweep.readTicket(shared) : Ticket.read(shared);
+    return ticket == null ? 0 : ticket.exchange();
   }
 
   /**

@@ -10,7 +10,7 @@ import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.Source;
-import io.spinecut.query.lower.value.Scrutiny;
+import io.spinecut.query.lower.value.ExactChecks;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parser;
@@ -67,7 +67,7 @@ class KeptPlansTest {
         WantedRows.FIRST,
         null,
         SetPlan.IN_PLACE,
-        Scrutiny.NONE,
+        ExactChecks.NONE,
         false);
   }
 }

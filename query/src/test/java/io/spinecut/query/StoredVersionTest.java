@@ -49,7 +49,11 @@ import org.junit.jupiter.params.provider.ValueSource;
       "3-parts/json",
       "4/xml",
       "4/json",
-      "4/jsonl"
+      "4/jsonl",
+      "5/xml",
+      "5/json",
+      "5/jsonl",
+      "5-words/xml"
     })
 class StoredVersionTest {
   @Parameter String name = "";

@@ -21,7 +21,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Writes chunks and a manifest beside a {@code source}, in a folder named for its format. */
+/**
+ * Writes chunks and a manifest beside a {@code source}, in a folder named for its format. A second
+ * argument gives the rows of a tile: a word index needs large ones.
+ */
 final class StoredVersionWriter {
   /** Small enough for a small source to have several chunks, and large enough for any codec. */
   private static final TileLimits TILES = new TileLimits(1_000, 16 << 10);
@@ -32,6 +35,10 @@ final class StoredVersionWriter {
 
   public static void main(String[] arguments) throws IOException {
     Path folder = Path.of(arguments[0]);
+    TileLimits tiles =
+        arguments.length > 1
+            ? new TileLimits(Integer.parseInt(arguments[1]), TILES.fragmentBytes())
+            : TILES;
     Format format = Format.parse(folder.getFileName().toString());
     byte[] source = Files.readAllBytes(folder.resolve("source"));
     Splitter splitter =
@@ -40,7 +47,7 @@ final class StoredVersionWriter {
     List<Draft> drafts = new ArrayList<>();
     for (SourceSlice slice; (slice = splitter.next()) != null; ) {
       var draft = new ByteArrayOutputStream();
-      chain.add(splitter.prolog().tokenize(slice, draft, TILES));
+      chain.add(splitter.prolog().tokenize(slice, draft, tiles));
       drafts.add(Draft.of(MemorySegment.ofArray(draft.toByteArray())));
     }
     SpinePlan plan = chain.plan();

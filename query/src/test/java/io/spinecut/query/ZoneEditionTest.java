@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.function.TimeZones;
 import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.lower.value.ExactChecks;
 import io.spinecut.query.lower.value.Guarding;
-import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.query.syntax.Parser;
@@ -23,7 +23,8 @@ class ZoneEditionTest {
   void aWorkerWithOtherRulesRefusesAQueryThatNamesAZone() {
     Program plan = Parser.parse("//a/adjust-dateTime-to-timezone(t, z)");
     var request =
-        new Request(plan, AnswerForm.EITHER, SetPlan.IN_PLACE, Guarding.EXACT, Scrutiny.NONE, null);
+        new Request(
+            plan, AnswerForm.EITHER, SetPlan.IN_PLACE, Guarding.EXACT, ExactChecks.NONE, null);
     byte[] same = Wire.encode(request::write);
     String edition = TimeZones.editionFor(plan);
     byte[] older =

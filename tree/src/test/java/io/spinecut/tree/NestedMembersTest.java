@@ -2,6 +2,7 @@ package io.spinecut.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a cut and a census keep of the objects that every record has. */
@@ -25,6 +26,26 @@ class NestedMembersTest {
           .doesNotContain("before", "after");
     }
     assertThat(tiles).isGreaterThan(20);
+  }
+
+  @Test
+  void smallRecordsBeforeALargeOneLeaveNoHoleInTheirList() {
+    Documents document = new Documents().open("r");
+    for (int record = 0; record < 1_000; record++) {
+      document.open("record");
+      for (int item = 0; item < (record == 2 ? 150 : 3); item++) {
+        document.open("item").open("v").close().close();
+      }
+      document.close();
+    }
+    List<Token> tokens = document.finish();
+    Ingested ingested = Ingested.of(tokens, TileLimits.ofRows(1000), 2, tokens.size() - 2);
+
+    Piece records = ingested.pieces().getLast();
+    assertThat(records.skeleton().size()).isGreaterThan(2);
+    for (int part = 0; part < records.skeleton().size(); part++) {
+      assertThat(records.tile(part).hole()).isNegative();
+    }
   }
 
   @Test

@@ -6,9 +6,9 @@ import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;
-import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.Purge;
@@ -40,12 +40,12 @@ public interface Catalog extends AutoCloseable {
   /**
    * This catalog for the changes that one request of a user asks for: removals, aborts, retention,
    * drains and tokens. From format 3 each is refused if the token is revoked by then ({@code
-   * TOKEN_INVALID}), or if its document, version, upload or member has changed since the mandate's
-   * revision ({@code REQUEST_OVERTAKEN}). Only a retired worker is forgotten ({@code
+   * TOKEN_INVALID}), or if its document, version, upload or member has changed since the
+   * precondition's revision ({@code REQUEST_OVERTAKEN}). Only a retired worker is forgotten ({@code
    * WORKER_IN_USE}). The same change under the same ticket gets the first one's result, on any
    * coordinator.
    */
-  Catalog under(Mandate mandate);
+  Catalog under(Precondition precondition);
 
   /**
    * Adds or updates a member. It becomes active, except that a draining one stays draining. With a
@@ -166,6 +166,9 @@ public interface Catalog extends AutoCloseable {
   record Sharing(String base, List<String> segments, List<Command.Joined> joined) {
     public static final Sharing NONE = new Sharing("", List.of());
 
+    /** For an append to a document that must have no version. */
+    public static final Sharing FIRST = new Sharing(Conventions.NO_BASE, List.of());
+
     public Sharing(String base, List<String> segments) {
       this(base, segments, List.of());
     }
@@ -189,12 +192,17 @@ public interface Catalog extends AutoCloseable {
    *
    * @param reason kept with the upload; it may be empty
    */
-  Upload abortUpload(String uploadId, int attempt, ByteString reason);
+  default Upload abortUpload(String uploadId, int attempt, ByteString reason) {
+    return abortUpload(uploadId, attempt, reason, ByteString.EMPTY);
+  }
+
+  /** The same, with what a purge puts in place of the reason. That must quote no data. */
+  Upload abortUpload(String uploadId, int attempt, ByteString reason, ByteString redacted);
 
   /**
    * Aborts those of these uploads of results that are open, or none if the use of one has overtaken
-   * the mandate. Returns false, and does nothing, if it was done before for this subject under the
-   * same ticket. Before format 4 each is checked and aborted by itself, in order.
+   * the precondition. Returns false, and does nothing, if it was done before for this subject under
+   * the same ticket. Before format 4 each is checked and aborted by itself, in order.
    */
   boolean endResults(String subject, List<String> uploadIds);
 

@@ -6,9 +6,9 @@ import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;
-import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.Purge;
@@ -54,22 +54,23 @@ final class CatalogClient implements Catalog {
 
   private final Transport transport;
   private final RandomGenerator random;
-  private final @Nullable Mandate mandate;
+  private final @Nullable Precondition precondition;
   private final ReaderCalls readers = new ReaderCalls(this::send, this::newId);
 
   CatalogClient(Transport transport, RandomGenerator random) {
     this(transport, random, null);
   }
 
-  private CatalogClient(Transport transport, RandomGenerator random, @Nullable Mandate mandate) {
+  private CatalogClient(
+      Transport transport, RandomGenerator random, @Nullable Precondition precondition) {
     this.transport = transport;
     this.random = random;
-    this.mandate = mandate;
+    this.precondition = precondition;
   }
 
   @Override
-  public Catalog under(Mandate mandate) {
-    return new CatalogClient(transport, random, mandate);
+  public Catalog under(Precondition precondition) {
+    return new CatalogClient(transport, random, precondition);
   }
 
   @Override
@@ -217,8 +218,9 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public Upload abortUpload(String uploadId, int attempt, ByteString reason) {
-    return send(command().setAbortUpload(attempt(uploadId, attempt).setRecord(reason))).getUpload();
+  public Upload abortUpload(String uploadId, int attempt, ByteString reason, ByteString redacted) {
+    var abort = attempt(uploadId, attempt).setRecord(reason).setRedacted(redacted);
+    return send(command().setAbortUpload(abort)).getUpload();
   }
 
   @Override
@@ -543,11 +545,11 @@ final class CatalogClient implements Catalog {
 
   /** Under a ticket, commands with the same {@code identity} are copies of one. */
   private Result send(Command.Builder builder, Command.Builder identity) {
-    if (mandate != null) {
-      Command same = identity.setMandate(mandate).clearRequestId().build();
+    if (precondition != null) {
+      Command same = identity.setPrecondition(precondition).clearRequestId().build();
       builder
-          .setMandate(mandate)
-          .setRequestId(mandate.getTicket().isEmpty() ? newId() : digest(same));
+          .setPrecondition(precondition)
+          .setRequestId(precondition.getTicket().isEmpty() ? newId() : digest(same));
     }
     Command command = builder.setSenderFormat(CatalogState.FORMAT).build();
     Limits.check(command);

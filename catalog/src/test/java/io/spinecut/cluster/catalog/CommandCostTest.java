@@ -17,9 +17,9 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Command.ActionCase;
 import io.spinecut.cluster.catalog.proto.GroupChange;
-import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Result;
@@ -241,7 +241,7 @@ class CommandCostTest {
     private Catalog asAdmin() {
       String token = catalog.authenticate("t10000").orElseThrow().getId();
       return catalog.under(
-          Mandate.newBuilder().setTokenId(token).setRevision(Long.MAX_VALUE).build());
+          Precondition.newBuilder().setTokenId(token).setRevision(Long.MAX_VALUE).build());
     }
 
     private void raiseFormat() {

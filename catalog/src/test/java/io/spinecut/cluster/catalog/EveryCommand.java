@@ -47,7 +47,7 @@ final class EveryCommand {
   private final List<Upload> uploads = new ArrayList<>();
   private String prefix = "";
   private String token = "";
-  private String mandate = "";
+  private String precondition = "";
   private int requests;
 
   EveryCommand(Catalog catalog, Consumer<Command> log, LongConsumer sleep) {
@@ -313,15 +313,15 @@ final class EveryCommand {
 
   private void takeTicket() {
     Changes now = position();
-    mandate =
-        "mandate { token_id: '%s' epoch: %s revision: %s }"
+    precondition =
+        "precondition { token_id: '%s' epoch: %s revision: %s }"
             .formatted(token, now.getEpoch(), now.getRevision());
   }
 
   /** A user's change under the last ticket. */
   @FormatMethod
   private void ask(String action, Object... values) {
-    send("request_id: '%s' %s %s".formatted(requests++, mandate, action.formatted(values)));
+    send("request_id: '%s' %s %s".formatted(requests++, precondition, action.formatted(values)));
   }
 
   private void send(String text) {

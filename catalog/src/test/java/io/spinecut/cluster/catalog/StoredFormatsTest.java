@@ -2,15 +2,12 @@ package io.spinecut.cluster.catalog;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.BackupPage;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Counters;
 import io.spinecut.cluster.catalog.proto.Result;
-import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.BackupFile;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.MemoryStore;
@@ -23,20 +20,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Pins what {@link EveryCommand} gave in each format, by the build that published it. If a change
  * fails this, its rule needs a new format and a new file. Never write one of these again.
  */
 class StoredFormatsTest {
-  private static final String UNRELEASED = "3-d4ca42f7";
   private static final ByteString TALLY = ByteString.copyFromUtf8("tally\0");
   private static final ByteString COUNTERS = ByteString.copyFromUtf8("counters\0");
 
@@ -88,6 +82,18 @@ class StoredFormatsTest {
   }
 
   @Test
+  void anOldLogGivesTheSameResultsWhateverFormatItsSenderReads() throws IOException {
+    unpack("3-889d63f6");
+    MemoryStore store = new MemoryStore();
+    CatalogState state = new CatalogState(store);
+    for (Entry entry : log("log-1")) {
+      Command upgraded = entry.command.toBuilder().setSenderFormat(CatalogState.FORMAT).build();
+      assertThat(state.apply(upgraded)).as("%s", entry.command).isEqualTo(entry.result);
+    }
+    finish(state, store);
+  }
+
+  @Test
   void theTalliesThatCommandsKeepAreThoseThatAnUpgradeCounts() throws IOException {
     unpack("5");
     MemoryStore store = new MemoryStore();
@@ -109,89 +115,6 @@ class StoredFormatsTest {
 
   private static List<BackupPage.Entry> tallies(Store store) {
     return records(store).stream().filter(record -> record.getKey().startsWith(TALLY)).toList();
-  }
-
-  @Test
-  void aLogOfTheUnreleasedRulesIsRefusedBeforeItsFirstUpload() throws IOException {
-    unpack(UNRELEASED);
-    CatalogState state = new CatalogState(new MemoryStore());
-    List<Entry> log = log("log-1");
-    List<Entry> before = log.stream().takeWhile(it -> !it.command.hasBeginUpload()).toList();
-    replay(state, before);
-    assertThatThrownBy(() -> state.apply(log.get(before.size()).command))
-        .hasMessageContainingAll("d4ca42f7", "catalog backup");
-  }
-
-  @Test
-  void soIsItsSnapshotButItsBackupRestores() throws IOException {
-    unpack(UNRELEASED);
-    RocksStore.loadLibrary(dir.resolve("lib"));
-    try (RocksStore store = RocksStore.open(dir.resolve("snapshot"))) {
-      assertThatThrownBy(() -> new CatalogState(store)).hasMessageContaining("d4ca42f7");
-    }
-    MemoryStore backup = new MemoryStore();
-    BackupFile.read(dir.resolve("backup"), backup);
-    CatalogState.markRestored(backup);
-    Catalog restored = new CatalogClient(new CatalogState(backup)::apply, new Random(1));
-    assertThat(restored.versions("conditional1"))
-        .extracting(Version::getNumber)
-        .containsExactly(2L, 3L);
-  }
-
-  @Test
-  void aLogThatShowsNeitherBuildIsReadByTheReleasedRules() throws IOException {
-    unpack("3-889d63f6");
-    MemoryStore store = new MemoryStore();
-    CatalogState state = new CatalogState(store);
-    for (Entry entry : log("log-1")) {
-      Command upgraded = entry.command.toBuilder().setSenderFormat(CatalogState.FORMAT).build();
-      assertThat(state.apply(upgraded)).as("%s", entry.command).isEqualTo(entry.result);
-    }
-    finish(state, store);
-  }
-
-  @Test
-  void aLogOfTheUnreleasedRulesLosesNoVersionAfterASnapshotJustBeforeItsFirstUpload()
-      throws IOException {
-    unpack(UNRELEASED);
-    List<Command> log = log("log-1").stream().map(Entry::command).toList();
-    int snapshot = (int) log.stream().takeWhile(it -> !it.hasBeginUpload()).count();
-    int removal = (int) log.stream().takeWhile(it -> !it.hasRemove()).count();
-    MemoryStore store = new MemoryStore();
-    log.subList(0, snapshot).forEach(new CatalogState(store)::apply);
-
-    CatalogState state = new CatalogState(store);
-    Throwable refusal =
-        catchThrowable(() -> log.subList(snapshot, removal + 1).forEach(state::apply));
-    Command list = Command.newBuilder().setListVersions("conditional1").build();
-    assertThat(state.apply(list).getVersionsList().stream().map(Version::getNumber).toList())
-        .satisfiesAnyOf(
-            _ -> assertThat(refusal).hasMessageContaining("d4ca42f7"),
-            numbers -> assertThat(numbers).isEqualTo(List.of(2L, 3L)));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {UNRELEASED, "3-889d63f6"})
-  void withNoTraceOfItsBuildALogIsRefusedBeforeAChangeGetsAnotherResult(String build)
-      throws IOException {
-    unpack(build);
-    List<Entry> log = log("log-1");
-    MemoryStore store = new MemoryStore();
-    int snapshot = (int) log.stream().takeWhile(it -> !it.command.hasBeginUpload()).count();
-    replay(new CatalogState(store), log.subList(0, snapshot));
-    CatalogState state = new CatalogState(store);
-    for (Entry entry : log.subList(snapshot, log.size())) {
-      Result result;
-      try {
-        result = state.apply(entry.command);
-      } catch (IllegalStateException refusal) {
-        assertThat(refusal).hasMessageContainingAll("d4ca42f7", "catalog backup");
-        return;
-      }
-      if (entry.command.hasMandate() || entry.command.hasCommit()) {
-        assertThat(result.getRefusal()).isEqualTo(entry.result.getRefusal());
-      }
-    }
   }
 
   private void unpack(String build) throws IOException {

@@ -11,8 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.cluster.catalog.proto.BackupPage;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
-import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.state.BackupFile;
 import io.spinecut.cluster.catalog.state.CatalogState;
@@ -69,7 +69,7 @@ class StoredLogTest {
       if (command.hasSetMemberState()) {
         command.getSetMemberStateBuilder().setObserved(true);
       }
-      return command.setMandate(Mandate.newBuilder().setTokenId("unknown").setEpoch(1));
+      return command.setPrecondition(Precondition.newBuilder().setTokenId("unknown").setEpoch(1));
     });
   }
 

@@ -29,6 +29,7 @@ public enum Promise {
   RESULTS_LAST,
   GROUPS_ARE_FREED,
   PURGES_HOLD,
+  BACKUPS_HOLD,
   /** The checker's own: a run whose faults missed, or that did no work, proves nothing. */
   RUN_IS_MEANINGFUL;
 

@@ -338,10 +338,11 @@ public final class Api implements AutoCloseable {
     return reply;
   }
 
-  /** The digest of the latest version's text, if no recipe makes that. Not recorded. */
-  Reply digestOf(String url, String document) throws InterruptedException {
-    return send(
-        url, request(url, "/v1/documents/" + document + "/content"), INGEST_PATIENCE, Api::digest);
+  /** The digest of a text that no recipe makes. Version 0 is the latest. Not recorded. */
+  Reply digestOf(String url, String document, long version) throws InterruptedException {
+    String path =
+        "/v1/documents/" + document + "/content" + (version == 0 ? "" : "?version=" + version);
+    return send(url, request(url, path), INGEST_PATIENCE, Api::digest);
   }
 
   private static JsonNode digest(HttpResponse<byte[]> export) {

@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,6 +24,7 @@ final class Commands {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern ERROR = Pattern.compile("spinecut: ([A-Z_]+): ");
   private static final int TRY_AGAIN = 75;
+  private static final int KILLED = -1;
 
   /** A command's arguments, given a folder for its input. */
   private interface Arguments {
@@ -111,14 +114,35 @@ final class Commands {
     return api.recorded(of, file, 0, Integer.MAX_VALUE, reply);
   }
 
+  /**
+   * Runs {@code backup} or {@code restore}, and sends it SIGKILL once {@code kill} holds. The
+   * status is then 0. Not recorded.
+   */
+  static Reply onBackups(
+      Api api, String command, Path target, List<String> options, BooleanSupplier kill)
+      throws InterruptedException {
+    List<String> words = new ArrayList<>(List.of(command, target.toString(), "--json"));
+    words.addAll(options);
+    return run(api, 200, _ -> words, JSON::readTree, kill);
+  }
+
   private static Reply run(Api api, int success, Arguments arguments, Output output)
+      throws InterruptedException {
+    return run(api, success, arguments, output, () -> false);
+  }
+
+  private static Reply run(
+      Api api, int success, Arguments arguments, Output output, BooleanSupplier kill)
       throws InterruptedException {
     History history = api.history();
     try {
       Path folder = Files.createTempDirectory("spinecut-check-command");
       long start = history.now();
       try {
-        int exit = exitStatus(api, arguments.in(folder), folder);
+        int exit = exitStatus(api, arguments.in(folder), folder, kill);
+        if (exit == KILLED) {
+          return new Reply("cli", start, history.now(), 0, JSON.valueToTree("killed"));
+        }
         return exit == 0
             ? new Reply(
                 "cli",
@@ -135,7 +159,7 @@ final class Commands {
     }
   }
 
-  private static int exitStatus(Api api, List<String> arguments, Path folder)
+  private static int exitStatus(Api api, List<String> arguments, Path folder, BooleanSupplier kill)
       throws IOException, InterruptedException {
     List<String> words = Shell.spinecut(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
     words.addAll(arguments);
@@ -146,7 +170,13 @@ final class Commands {
     command.environment().putAll(api.environment());
     Process process = command.start();
     try {
-      return process.waitFor();
+      while (!process.waitFor(5, TimeUnit.MILLISECONDS)) {
+        if (kill.getAsBoolean()) {
+          process.destroyForcibly().waitFor();
+          return KILLED;
+        }
+      }
+      return process.exitValue();
     } finally {
       process.destroyForcibly();
     }

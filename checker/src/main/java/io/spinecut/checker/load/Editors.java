@@ -65,7 +65,6 @@ final class Editors {
   private void change(Client client, Random random) throws InterruptedException {
     long from = random.nextInt(-999, 1_000);
     long to = from + random.nextInt(1, 200);
-    String chosen = "/json/_[amount >= %d][amount < %d]".formatted(from, to);
     int choice = ledger.rows().size() < ROWS / 2 ? 0 : random.nextInt(7);
     switch (choice) {
       case 0 -> {
@@ -81,11 +80,11 @@ final class Editors {
       }
       case 3, 4 -> {
         ledger = ledger.without(from, to);
-        update(client, "delete nodes " + chosen);
+        update(client, Ledger.deletion(from, to));
       }
       default -> {
         ledger = ledger.negating(from, to);
-        update(client, "for $a in " + chosen + "/amount return replace value of node $a with -$a");
+        update(client, Ledger.negation(from, to));
       }
     }
   }

@@ -52,7 +52,7 @@ final class Quitters {
         observe(!late.succeeded(), "a late copy of an ended write: " + late);
       }
     }
-    Reply export = client.persist(url -> api.digestOf(url, document()));
+    Reply export = client.persist(url -> api.digestOf(url, document(), 0));
     observe(
         export.body().path("digest").asText().equals(Digest.of(wanted + "\n")),
         "after late writes, the export of version %d: %s".formatted(target.latest(), export));

@@ -52,7 +52,7 @@ final class Succession {
   }
 
   void examine(Client client, String expected) throws InterruptedException {
-    Reply export = client.persist(url -> api.digestOf(url, document));
+    Reply export = client.persist(url -> api.digestOf(url, document, 0));
     api.history()
         .observe(
             Promise.EXACT,

@@ -6,17 +6,12 @@ import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.model.Text;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * If-Match}, and loses its versions to retention. A fifth is so small that a query on it can end
  * before its ID is pinned.
  */
-public final class Workload implements AutoCloseable {
+public final class Workload extends Load {
   static final int NODES = 3_000;
 
   private static final int SMALL_NODES = 100;
@@ -47,12 +42,6 @@ public final class Workload implements AutoCloseable {
 
   private record Document(String name, boolean json, Use use, int nodes) {}
 
-  private interface Step {
-    void take(Client client, Random random) throws InterruptedException;
-  }
-
-  private final Api api;
-  private final Duration pause;
   private final List<Document> documents;
   private final String repeated;
   private final Growers growers;
@@ -63,10 +52,6 @@ public final class Workload implements AutoCloseable {
   private final Importers importers;
   private final Quitters quitters;
   private final Editors editors;
-  private final Shelf shelf;
-  private final List<Thread> threads = new ArrayList<>();
-  private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
-  private final CountDownLatch stopping = new CountDownLatch(1);
 
   /**
    * Starts the clients. A reader rests for up to {@code pause} after a query, a writer longer. The
@@ -79,9 +64,7 @@ public final class Workload implements AutoCloseable {
   /** The same, with a server that the workers may fetch from. */
   public Workload(
       Api api, Shelf shelf, long seed, Duration pause, int scale, @Nullable SourceServer sources) {
-    this.shelf = shelf;
-    this.api = api;
-    this.pause = pause;
+    super(api, shelf, pause);
     repeated = "repeated-" + seed;
     documents =
         Stream.concat(
@@ -124,7 +107,7 @@ public final class Workload implements AutoCloseable {
     start(
         (client, random) -> {
           // An uploader may wait a minute for its rival, and the next round need not.
-          busySince.remove(Thread.currentThread());
+          excuseThisStep();
           rivals.take(client, random);
         },
         new Random(seeds.nextLong()),
@@ -189,18 +172,6 @@ public final class Workload implements AutoCloseable {
     }
   }
 
-  private void start(Step step, Random random, int restFactor) {
-    threads.add(
-        Thread.ofPlatform()
-            .name("client-" + threads.size())
-            .daemon()
-            .start(() -> repeat(step, random, restFactor)));
-  }
-
-  public Shelf shelf() {
-    return shelf;
-  }
-
   /**
    * Records, and returns, whether the version that is due, or the next, is soon compacted, and
    * whether random appends have led to a compaction too. The clients go on.
@@ -237,25 +208,6 @@ public final class Workload implements AutoCloseable {
             pausingGrowers.compactions() > 0,
             "%d turns of random appends led to %d compactions"
                 .formatted(pausingGrowers.turns(), pausingGrowers.compactions()));
-  }
-
-  /** Whether every operation begun before this time has had a final reply. */
-  public boolean hasFinishedAllBefore(long time) {
-    return busySince.values().stream().allMatch(since -> since >= time);
-  }
-
-  private void repeat(Step step, Random random, int restFactor) {
-    Client client = new Client(api, random);
-    try {
-      do {
-        busySince.put(Thread.currentThread(), api.history().now());
-        step.take(client, random);
-        busySince.remove(Thread.currentThread());
-      } while (!stopping.await(
-          random.nextLong(pause.toMillis() * restFactor + 1), TimeUnit.MILLISECONDS));
-    } catch (InterruptedException closed) {
-      busySince.remove(Thread.currentThread());
-    }
   }
 
   private void write(Client client, Random random) throws InterruptedException {
@@ -425,16 +377,13 @@ public final class Workload implements AutoCloseable {
    * that ended in time.
    */
   public boolean finish(Duration limit) throws InterruptedException {
-    stopping.countDown();
     return Deadline.observe(
         api.history(),
         Promise.RECOVERS_UNATTENDED,
         "the last requests get their replies",
         limit,
         () -> {
-          for (Thread thread : threads) {
-            thread.join();
-          }
+          stop();
           Client client = new Client(api, new Random(0));
           for (Document document : documents) {
             client.list(document.name());
@@ -478,11 +427,5 @@ public final class Workload implements AutoCloseable {
             client.release(table);
           }
         });
-  }
-
-  @Override
-  public void close() {
-    stopping.countDown();
-    threads.forEach(Thread::interrupt);
   }
 }

@@ -45,6 +45,20 @@ public record Ledger(List<Row> rows) {
             .toList());
   }
 
+  /** The update that does as {@link #without}. */
+  public static String deletion(long from, long to) {
+    return "delete nodes " + path(from, to);
+  }
+
+  /** The update that does as {@link #negating}. */
+  public static String negation(long from, long to) {
+    return "for $a in " + path(from, to) + "/amount return replace value of node $a with -$a";
+  }
+
+  private static String path(long from, long to) {
+    return "/json/_[amount >= %d][amount < %d]".formatted(from, to);
+  }
+
   /** Also what an export must give. */
   public String jsonLines() {
     return lines("{\"amount\":", ",\"name\":\"", "\"}");

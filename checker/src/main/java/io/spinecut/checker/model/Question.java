@@ -77,6 +77,11 @@ public record Question(Kind kind, int threshold) {
     return draw(Kind.values()[random.nextInt(Kind.values().length)], random);
   }
 
+  /** One that has work for the workers even if the document has no {@link Fields}. */
+  public static Question drawWithoutFields(Random random) {
+    return draw(Kind.values()[random.nextInt(Kind.TYPED_KEYS.ordinal())], random);
+  }
+
   public static Question draw(Kind kind, Random random) {
     return new Question(kind, random.nextInt(-100, 90));
   }

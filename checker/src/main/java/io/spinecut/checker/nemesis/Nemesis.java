@@ -4,9 +4,9 @@ import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.load.Deadline;
+import io.spinecut.checker.load.Load;
 import io.spinecut.checker.load.Saved;
 import io.spinecut.checker.load.Shelf;
-import io.spinecut.checker.load.Workload;
 import io.spinecut.checker.rig.Copies;
 import io.spinecut.checker.rig.Machine;
 import io.spinecut.checker.rig.Node;
@@ -34,7 +34,7 @@ import java.util.function.Consumer;
  */
 public final class Nemesis {
   private final Rig rig;
-  private final Workload workload;
+  private final Load workload;
   private final History history;
   private final Random random;
   private final Operator operator;
@@ -42,11 +42,12 @@ public final class Nemesis {
   private final List<Fault> kinds;
   private final Deque<Fault> deck = new ArrayDeque<>();
 
+  private final List<Event.Injection> injections = new ArrayList<>();
   private final Set<Node> exited = new HashSet<>();
 
   private record Blow(Fault fault, Machine machine, long start, Injector.Injected injected) {}
 
-  public Nemesis(Rig rig, Workload workload, List<Fault> kinds, long seed) {
+  public Nemesis(Rig rig, Load workload, List<Fault> kinds, long seed) {
     this.rig = rig;
     this.workload = workload;
     this.kinds = List.copyOf(kinds);
@@ -71,6 +72,11 @@ public final class Nemesis {
       }
     }
     return true;
+  }
+
+  /** The faults so far. */
+  public List<Event.Injection> injections() {
+    return List.copyOf(injections);
   }
 
   /** Says, for the record, what the next round interrupts. */
@@ -164,7 +170,7 @@ public final class Nemesis {
       Injector.Injected injected = blow.injected();
       injected.repair().run();
       String target = blow.fault().hitsAll() ? "all" : blow.machine().toString();
-      history.add(
+      injections.add(
           new Event.Injection(
               blow.fault().title(),
               target,
@@ -172,6 +178,7 @@ public final class Nemesis {
               history.now(),
               injected.fired(),
               injected.evidence()));
+      history.add(injections.getLast());
     }
     blows.clear();
   }

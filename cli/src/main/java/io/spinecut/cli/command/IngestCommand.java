@@ -83,7 +83,8 @@ final class IngestCommand extends ClientCommand {
 
   @Option(
       names = "--append",
-      description = "Add what is in the files' root to the end of the latest version's root.")
+      description =
+          "Add what is in the files' root to the end of the latest version's root, or store a first version.")
   boolean append;
 
   @Option(

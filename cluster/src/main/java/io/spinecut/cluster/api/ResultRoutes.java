@@ -102,7 +102,7 @@ public final class ResultRoutes {
     QueryEntry entry = rows.state().entry();
     long left = Math.max(0, result.table().rows() - offset);
     QueryRoutes.audit(context, entry);
-    TableFormat format = formatting.apply(result.table(), rows.areOfAnotherEngine());
+    TableFormat format = formatting.apply(result.table(), rows.haveEarlierArrowForm());
     context
         .header("Content-Disposition", "attachment")
         .header("Spinecut-Version", Long.toString(entry.getVersion().getNumber()))

@@ -5,7 +5,7 @@ import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.CatalogView.Position;
-import io.spinecut.cluster.catalog.proto.Mandate;
+import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.ingest.Delivery;
@@ -62,10 +62,11 @@ public final class Tickets {
 
   /** Makes the one change that a request asks for, in the catalog that {@code change} is given. */
   <T> T carryOut(Context context, Function<Catalog, T> change) {
-    Mandate.Builder mandate = Mandate.newBuilder().setTokenId(Guard.tokenId(context));
+    Precondition.Builder precondition =
+        Precondition.newBuilder().setTokenId(Guard.tokenId(context));
     Optional<String> ticket = Requests.parameter(context, PARAMETER);
     if (ticket.isPresent()) {
-      return change.apply(under(mandate.setTicket(ticket.get()), positionIn(ticket.get())));
+      return change.apply(under(precondition.setTicket(ticket.get()), positionIn(ticket.get())));
     }
     Arrivals.Moment before = arrivals.before(Guard.arrivedNanos(context));
     // While its client is surely still waiting, the request may just as well have been made now.
@@ -79,7 +80,7 @@ public final class Tickets {
       }
       position = arrivals.isRecent(before) ? now : position;
       try {
-        return change.apply(under(mandate, position));
+        return change.apply(under(precondition, position));
       } catch (SpinecutException e) {
         if (!e.code().equals(Refusals.OVERTAKEN)) {
           throw e;
@@ -107,10 +108,11 @@ public final class Tickets {
     }
     return carryOut(
         context,
-        mandated -> {
-          // After the mandate's position, so the catalog refuses it if a version comes between.
+        conditional -> {
+          // After the precondition's position, so the catalog refuses it if a version comes
+          // between.
           expected.ifPresent(number -> requireLatest(document, number));
-          return change.apply(mandated);
+          return change.apply(conditional);
         });
   }
 
@@ -124,8 +126,8 @@ public final class Tickets {
   void run(Context context, Consumer<Catalog> change) {
     carryOut(
         context,
-        mandated -> {
-          change.accept(mandated);
+        conditional -> {
+          change.accept(conditional);
           return true;
         });
   }
@@ -162,9 +164,9 @@ public final class Tickets {
     return Requests.hasHungUp(context);
   }
 
-  private Catalog under(Mandate.Builder mandate, Position position) {
+  private Catalog under(Precondition.Builder precondition, Position position) {
     return catalog.under(
-        mandate.setEpoch(position.epoch()).setRevision(position.revision()).build());
+        precondition.setEpoch(position.epoch()).setRevision(position.revision()).build());
   }
 
   private static Position positionIn(String ticket) {

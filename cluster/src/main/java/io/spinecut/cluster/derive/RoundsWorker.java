@@ -69,7 +69,10 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
       return Report.newBuilder().setLacksAddress(true).build();
     }
     Shelf.Opener shelves =
-        own -> opener.open(ByteString.copyFrom(own).concat(shared).toByteArray());
+        own ->
+            new PausingShelf(
+                opener.open(ByteString.copyFrom(own).concat(shared).toByteArray()),
+                rightOfWay::giveWay);
     noteIfUrgent(task);
     long bytes = task.getInputsList().stream().mapToLong(Input::getBytes).sum();
     if (task.hasEdit()) {

@@ -5,6 +5,7 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Restores;
@@ -19,10 +20,15 @@ import io.spinecut.tree.splice.Splice;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Makes an upload's complete drafts into the next version, by a {@link Splice} on the latest. */
+/**
+ * Makes an upload's complete drafts into the next version, by a {@link Splice} on the latest. If
+ * the document has none, they are its first version.
+ */
 record Appender(
     Services services, Manifests manifests, Targets targets, Turns turns, KnownSites sites) {
   private static final int TRIES = 10;
@@ -34,6 +40,10 @@ record Appender(
   long admit(Uploads.Request request) {
     return onLatest(
         request.document(),
+        () -> {
+          requireMayBeFirst(request.document(), request.under().orElseThrow(), request.ifMatch());
+          return request.sizeHint();
+        },
         base -> {
           // Otherwise the catalog refuses it for its condition.
           if (meets(base, request.ifMatch())) {
@@ -54,6 +64,7 @@ record Appender(
     try {
       return onLatest(
           document,
+          Map::of,
           base -> {
             checkFit(base, format.stored());
             // Only its folders have columns without a type, which are not worth a query.
@@ -83,6 +94,11 @@ record Appender(
     try (var _ = turns.take(upload.document(), upload.id(), finisher::heartbeat)) {
       return onLatest(
           upload.document(),
+          () -> {
+            upload.renew();
+            requireMayBeFirst(upload.document(), upload.under().orElseThrow(), upload.ifMatch());
+            return new Finisher(services, manifests, upload, work).finishFirst(skipped);
+          },
           base -> {
             // Another request may have committed this upload, whose folders must then get no more
             // files.
@@ -128,13 +144,14 @@ record Appender(
   }
 
   /** Starts over whenever the work may have failed because another version came first. */
-  private <T> T onLatest(String document, Function<Version, T> work) {
+  private <T> T onLatest(String document, Supplier<T> ifNone, Function<Version, T> work) {
     for (int tries = 0; tries < TRIES; tries++) {
-      Version base = latest(document);
+      Optional<Version> base = latest(document);
       try {
-        return work.apply(base);
+        return base.map(work).orElseGet(ifNone);
       } catch (SpinecutException e) {
-        if (!mayBeOvertaken(e) || latest(document).getUploadId().equals(base.getUploadId())) {
+        if (!mayBeOvertaken(e)
+            || latest(document).map(Version::getUploadId).equals(base.map(Version::getUploadId))) {
           throw e;
         }
       }
@@ -160,16 +177,23 @@ record Appender(
     return targets.inherited(upload.user(), base, query.isEmpty() ? "/*" : query, name);
   }
 
-  private Version latest(String document) {
+  private Optional<Version> latest(String document) {
     try {
-      return services.peers().catalog().resolve(document, Conventions.LATEST, Duration.ZERO);
+      return Optional.of(
+          services.peers().catalog().resolve(document, Conventions.LATEST, Duration.ZERO));
     } catch (SpinecutException e) {
       if (!e.code().equals("NO_SUCH_DOCUMENT")) {
         throw e;
       }
-      throw new SpinecutException(
-          e.kind(),
-          e.code(),
+      return Optional.empty();
+    }
+  }
+
+  /** A target or a version to follow needs a document, and so does a catalog before format 7. */
+  private void requireMayBeFirst(String document, String under, OptionalLong ifMatch) {
+    if (!under.isEmpty() || ifMatch.orElse(0) != 0 || !services.peers().view().hasProjections()) {
+      throw Refusals.notFound(
+          "NO_SUCH_DOCUMENT",
           "There is no document named '%s' to append to. Store its first version without --append; with --if-version 0, that never replaces one."
               .formatted(document));
     }

@@ -79,6 +79,7 @@ final class Finisher {
   private List<NewFiles.Stored> sealed = List.of();
   private List<NewFiles.Stored> added = List.of();
   private long sealedDepth;
+  private Catalog.Sharing unshared = Catalog.Sharing.NONE;
 
   Finisher(Services services, Manifests manifests, OpenUpload upload, SavedWork work) {
     this(
@@ -146,6 +147,12 @@ final class Finisher {
   /** Throws the source's first error if it has one. */
   Version finish(SkippedLines skipped) {
     return commit(sealAll().with(skipped.columns()), skipped, Optional.empty());
+  }
+
+  /** The same, but it fails with {@code BASE_CHANGED} if the document has a version by then. */
+  Version finishFirst(SkippedLines skipped) {
+    unshared = Catalog.Sharing.FIRST;
+    return finish(skipped);
   }
 
   /**
@@ -341,11 +348,10 @@ final class Finisher {
   }
 
   private Version commit(VersionInfo info, Optional<VersionFiles> shared) {
-
     Catalog.Sharing sharing =
         shared
             .map(it -> new Catalog.Sharing(it.version().getUploadId(), it.segments()))
-            .orElse(Catalog.Sharing.NONE);
+            .orElse(unshared);
     for (int tries = 1; ; tries++) {
       Placement own = placement();
       if (shared.isPresent() && shared.get().confirm(manifests)) {

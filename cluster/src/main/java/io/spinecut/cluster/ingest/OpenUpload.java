@@ -230,12 +230,12 @@ final class OpenUpload {
    * later.
    */
   void abort() {
-    abort(ByteString.EMPTY);
+    abort(ByteString.EMPTY, ByteString.EMPTY);
   }
 
   /** The same, and keeps the error for {@link #refusal}. */
   void refuse(SpinecutException error) {
-    abort(reason(error));
+    abort(reason(error), redacted(error));
   }
 
   /**
@@ -243,14 +243,19 @@ final class OpenUpload {
    * this returns, the upload has either committed or never will.
    */
   void refuseAll(SpinecutException error) {
-    Upload after = catalog.abortUpload(id, attempt, reason(error));
+    Upload after = catalog.abortUpload(id, attempt, reason(error), redacted(error));
     while (after.getState() == Upload.State.OPEN || Conventions.hasLapsed(after)) {
-      after = catalog.abortUpload(id, after.getAttempt(), reason(error));
+      after = catalog.abortUpload(id, after.getAttempt(), reason(error), redacted(error));
     }
   }
 
   private static ByteString reason(SpinecutException error) {
     return ByteString.copyFrom(Envelope.wrap(Failures.encode(error)));
+  }
+
+  private static ByteString redacted(SpinecutException error) {
+    String message = "The upload was refused, and a purge has since erased the message.";
+    return reason(new SpinecutException(error.kind(), error.code(), message));
   }
 
   /** The error with which an upload was refused, if it was. */
@@ -269,9 +274,9 @@ final class OpenUpload {
         "Version %s of '%s' is no longer the latest.".formatted(ifMatch, document));
   }
 
-  private void abort(ByteString reason) {
+  private void abort(ByteString reason, ByteString redacted) {
     try {
-      catalog.abortUpload(id, ownAttempt, reason);
+      catalog.abortUpload(id, ownAttempt, reason, redacted);
     } catch (SpinecutException e) {
       if (!e.retryable()) {
         throw e;

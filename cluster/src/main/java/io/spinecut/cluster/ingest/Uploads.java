@@ -954,7 +954,7 @@ public final class Uploads {
   }
 
   /** Gives up an open upload and frees its drafts. Only a new beginning can then use its key. */
-  public void abort(String user, String id, Catalog mandated) {
+  public void abort(String user, String id, Catalog conditional) {
     Upload record = find(user, id);
     boolean hasLapsed = Conventions.hasLapsed(record);
     if (record.getState() == Upload.State.ABORTED && !hasLapsed) {
@@ -963,7 +963,7 @@ public final class Uploads {
     if (!record.hasVersion() && record.getState() != Upload.State.OPEN && !hasLapsed) {
       throw closed();
     }
-    Upload after = mandated.abortUpload(id, record.getAttempt(), ByteString.EMPTY);
+    Upload after = conditional.abortUpload(id, record.getAttempt(), ByteString.EMPTY);
     if (after.getState() != Upload.State.ABORTED) {
       throw new SpinecutException(
           Kind.CONFLICT, "UPLOAD_IN_USE", "the upload has committed, or was just resumed");

@@ -162,7 +162,7 @@ final class Coordinator {
     parts.add(new Chore("reach", Standing.INTERVAL, Standing.INTERVAL, monitor::compareReach));
     if (config.warmup()) {
       Warmup warmup = parts.add(new Warmup(config.dir(), catalog));
-      warmup.keepTo(monitor.lullsOn(config.host()));
+      warmup.keepTo(monitor.idleGateOn(config.host()));
       warmup.start(identity);
       parts.add(Warmup.startOnLedger(catalog));
     }
@@ -225,7 +225,10 @@ final class Coordinator {
         parts.add(new Derivations(catalog, storage.uploads(), queries, stored, transfers::get));
     new DerivationRoutes(derivations, tickets).addTo(routes);
     new PurgeRoutes(
-            new Purger(catalog, derivations, new Leftovers(catalog, voters, transfers::get)),
+            new Purger(
+                catalog,
+                derivations,
+                new Leftovers(catalog, voters, transfers::get, storage.forgottenVersions())),
             tickets)
         .addTo(routes);
     var budget = new ProjectionBudget(catalog, view, projecting);

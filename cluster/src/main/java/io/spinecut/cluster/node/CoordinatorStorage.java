@@ -22,6 +22,7 @@ import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.storage.ForgottenVersions;
 import io.spinecut.cluster.storage.Healer;
 import io.spinecut.cluster.storage.Inspector;
 import io.spinecut.cluster.storage.Manifests;
@@ -162,6 +163,10 @@ public final class CoordinatorStorage implements AutoCloseable {
     new FetchRoutes(fetches, uploadRoutes).addTo(routes);
     new ExportRoute(uploads.exports()).addTo(routes);
     new BackupRoutes(backups).addTo(routes);
+  }
+
+  ForgottenVersions forgottenVersions() {
+    return new ForgottenVersions(peers);
   }
 
   @Override

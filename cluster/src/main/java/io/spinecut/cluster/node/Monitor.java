@@ -90,8 +90,8 @@ final class Monitor {
   }
 
   /** When the workers of a host have no queries. On a host without any, that is always. */
-  Lulls lullsOn(String host) {
-    return new Lulls(
+  IdleGate idleGateOn(String host) {
+    return new IdleGate(
         LEAST_INTERVAL.plus(TICK.multipliedBy(3)),
         () ->
             watches.values().stream()

@@ -44,6 +44,10 @@ final class TaskProcess implements AutoCloseable {
   private long tasks;
 
   TaskProcess() {
+    this(System.getProperty("java.class.path"));
+  }
+
+  TaskProcess(String classPath) {
     this(
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -53,7 +57,7 @@ final class TaskProcess implements AutoCloseable {
             "-XX:+UseSerialGC",
             "-Xmx" + (Runtime.getRuntime().maxMemory() >> 20) + "m",
             "-cp",
-            System.getProperty("java.class.path"),
+            classPath,
             TaskProcess.class.getName()));
   }
 

@@ -121,7 +121,7 @@ final class Warmup implements AutoCloseable {
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
   private volatile boolean running;
   private volatile boolean closed;
-  private volatile Lulls lulls = new Lulls(Duration.ZERO, () -> 0);
+  private volatile IdleGate idleGate = new IdleGate(Duration.ZERO, () -> 0);
   private long deadlineNanos;
 
   /** {@code giveWay} holds it back while real queries need the cores. */
@@ -200,14 +200,14 @@ final class Warmup implements AutoCloseable {
   }
 
   /** From now on it goes on only in these. Its time runs out all the same. */
-  void keepTo(Lulls lulls) {
-    this.lulls = lulls;
+  void keepTo(IdleGate idleGate) {
+    this.idleGate = idleGate;
   }
 
   /** Returns false if real queries have left it no time. */
   private boolean awaitTurn() {
     giveWay.run();
-    return lulls.await(this::isOver);
+    return idleGate.await(this::isOver);
   }
 
   private boolean isOver() {
@@ -332,7 +332,7 @@ final class Warmup implements AutoCloseable {
             manifests.add(documents.getLast().manifest());
           }
           for (String template : samples.get(sample).queries()) {
-            // A coordinator's first round loads its classes, which no lull may put off.
+            // A coordinator's first round loads its classes, which no query may put off.
             if ((api == null || round > 0) && !awaitTurn()) {
               return round;
             }

@@ -77,7 +77,7 @@ public final class WorkerStorage implements AutoCloseable {
     int threads =
         Math.clamp(
             HeapShare.TOKENIZERS.bytes() / TokenSink.HEAP_BYTES, 1, runtime.availableProcessors());
-    var compute = new BackgroundThreads(threads, rightOfWay::giveWay, rightOfWay::isBuilding);
+    var compute = new BackgroundThreads(threads, rightOfWay::giveWay, rightOfWay::isBuildStarved);
     var ingest =
         new IngestWorker(
             store,

@@ -36,11 +36,9 @@ final class BuildQueue {
     }
   }
 
-  private record Running(boolean isAutomatic, long queryNanos, long since) {
+  private record Running(boolean isAutomatic, double saving, long since) {
     boolean precedes(Running other) {
-      return queryNanos == other.queryNanos
-          ? since - other.since < 0
-          : queryNanos > other.queryNanos;
+      return saving == other.saving ? since - other.since < 0 : saving > other.saving;
     }
   }
 
@@ -72,8 +70,13 @@ final class BuildQueue {
         .filter(it -> hasRoom(it, now))
         .min(
             Comparator.comparing(ProjectionEntry::getAutomatic)
-                .thenComparingLong(it -> -it.getQueryNanos())
+                .thenComparingDouble(it -> -savingOf(it))
                 .thenComparingLong(ProjectionEntry::getBegunAt));
+  }
+
+  /** How dear its queries are without it, and how often they came while it was in use. */
+  private static double savingOf(ProjectionEntry entry) {
+    return ProjectionBudget.saving(entry, entry.getUsedAt());
   }
 
   /** An automatic one rests again at each new version, as its build would be outdated unread. */
@@ -88,7 +91,7 @@ final class BuildQueue {
     return false;
   }
 
-  /** One for a far dearer query than any that is being built for doesn't wait for those. */
+  /** One that saves far more than any that is being built doesn't wait for those. */
   private boolean hasRoom(ProjectionEntry entry, long now) {
     boolean isAutomatic = entry.getAutomatic();
     List<Running> alike =
@@ -96,13 +99,13 @@ final class BuildQueue {
     int atOnce = isAutomatic ? AUTOMATIC_AT_ONCE : 1;
     boolean anyIsOverdue = alike.stream().anyMatch(it -> now - it.since >= OVERDUE.toNanos());
     boolean isUrgent =
-        isAutomatic && alike.stream().allMatch(it -> entry.getQueryNanos() > 2 * it.queryNanos);
+        isAutomatic && alike.stream().allMatch(it -> savingOf(entry) > 2 * it.saving);
     return alike.size() < atOnce + (anyIsOverdue || isUrgent ? 1 : 0);
   }
 
   /**
    * Whether a running build should go on from its survey. The rest fills the cores, so automatic
-   * ones that shared them would all end late. They go one by one, the dearest query's first.
+   * ones that shared them would all end late. They go one by one, by what they save.
    */
   synchronized boolean isInTurn(ProjectionEntry entry, long now) {
     return !(running.get(new Key(entry)) instanceof Running own)
@@ -112,7 +115,7 @@ final class BuildQueue {
   }
 
   synchronized void begin(ProjectionEntry entry, long now) {
-    running.put(new Key(entry), new Running(entry.getAutomatic(), entry.getQueryNanos(), now));
+    running.put(new Key(entry), new Running(entry.getAutomatic(), savingOf(entry), now));
   }
 
   /**
@@ -123,11 +126,13 @@ final class BuildQueue {
   synchronized int end(ProjectionEntry entry, boolean isWasted, boolean isFault, long now) {
     var key = new Key(entry);
     long took = running.remove(key) instanceof Running it ? now - it.since : 0;
-    int earlier = rests.remove(key) instanceof Rest last ? last.faults : 0;
+    Rest last = rests.remove(key);
+    int earlier = last == null ? 0 : last.faults;
     int faults = isFault ? earlier + 1 : 0;
     if (isWasted) {
       long least = LEAST_REST.toNanos() << Math.min(earlier, MOST_DOUBLINGS);
-      long nanos = isFault ? least : Math.max(least, REST_PER_BUILD_TIME * took);
+      // One new version doesn't show that more will follow.
+      long nanos = isFault || last == null ? least : Math.max(least, REST_PER_BUILD_TIME * took);
       rests.put(key, new Rest(now, nanos, entry.getLatestVersion(), faults));
     }
     return faults;

@@ -32,8 +32,10 @@ public final class ProjectionAdvisor {
   /** Without an exchange, many keys show as large outputs, and a join as several passes. */
   private static final long MANY_SUMMARY_BYTES = 1 << 20;
 
-  /** About how many times dearer the source is. */
-  private static final int GAIN_OF_GUESS = 10;
+  /** Up to so many times dearer than a guess the source may be. */
+  private static final int MOST_GAIN_OF_GUESS = 10;
+
+  private static final int USUAL_GAIN_OF_GUESS = 4;
 
   private static final int MANY_PASSES = 3;
   private static final int MOST_WAITING = 256;
@@ -76,12 +78,13 @@ public final class ProjectionAdvisor {
 
   private boolean isDear(UnservedQuery run) {
     long leastNanos = settings.leastTaskTime().toNanos();
-    if (nanosOnSource(run) < leastNanos) {
+    long nanos = nanosOnSource(run, MOST_GAIN_OF_GUESS);
+    if (nanos < leastNanos) {
       return false;
     }
     long bytes = VersionInfo.of(run.version()).sourceBytes();
     return bytes >= settings.leastBytes()
-        && (leastNanos == 0 || isDear(run, (double) nanosOnSource(run) / (double) bytes));
+        && (leastNanos == 0 || isDear(run, (double) nanos / (double) bytes));
   }
 
   /** A scan has to be slow twice in a row, since the first may have met cold code or disks. */
@@ -95,8 +98,8 @@ public final class ProjectionAdvisor {
   }
 
   /** A query that has read a guess gets a narrow copy too, which a new version has sooner. */
-  private static long nanosOnSource(UnservedQuery run) {
-    return run.taskNanos() * (run.readGuess() ? GAIN_OF_GUESS : 1);
+  private static long nanosOnSource(UnservedQuery run, int gainOfGuess) {
+    return run.taskNanos() * (run.readGuess() ? gainOfGuess : 1);
   }
 
   private static boolean movedRows(UnservedQuery run) {
@@ -140,7 +143,7 @@ public final class ProjectionAdvisor {
     if (new NextProjection(known, tried, now).among(wanted).orElse(null)
         instanceof NextProjection.Choice(Definition definition, List<ProjectionEntry> replaced)) {
       long nanos =
-          Math.max(1, nanosOnSource(run))
+          Math.max(1, nanosOnSource(run, USUAL_GAIN_OF_GUESS))
               + replaced.stream().mapToLong(it -> it.getQueryNanos()).sum();
       if (!replaced.isEmpty() || budget.admits(known, nanos, now)) {
         var _ =

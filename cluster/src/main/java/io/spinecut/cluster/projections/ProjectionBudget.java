@@ -156,7 +156,7 @@ public final class ProjectionBudget {
   }
 
   /** The task time that it saves, for the time that it has been there. */
-  private static double saving(ProjectionEntry entry, long now) {
+  static double saving(ProjectionEntry entry, long now) {
     long age = Math.max(0, now - entry.getAddedAt()) + LEAST_AGE.toMillis();
     double saved = (double) entry.getQueryNanos() * (double) (entry.getUses() + 1);
     return saved / (double) age;

@@ -174,7 +174,8 @@ public final class ProjectionBuilder {
   }
 
   /**
-   * Throws once the build should stop: it hangs, it has been dropped, or a drain would wait for it.
+   * Throws once the build should stop: it hangs, it is no longer wanted, or a drain would wait for
+   * it.
    */
   private Runnable stopCheck(ProjectionName name) {
     long start = System.nanoTime();
@@ -182,11 +183,17 @@ public final class ProjectionBuilder {
     return () -> {
       if (System.nanoTime() - start > LONGEST_BUILD.toNanos()
           || !draining.containsAll(drainingDisks())
-          || view.projections(name.document()).stream()
-              .noneMatch(it -> it.getId().equals(name.id()) && it.getShelvedUntil() == 0)) {
+          || view.projections(name.document()).stream().noneMatch(it -> wants(it, name))) {
         throw Refusals.conflict("UPLOAD_CLOSED", "This build of the projection was stopped.");
       }
     };
+  }
+
+  /** An automatic one of an earlier version would only hold up those of the latest. */
+  static boolean wants(ProjectionEntry entry, ProjectionName build) {
+    return entry.getId().equals(build.id())
+        && entry.getShelvedUntil() == 0
+        && !(entry.getAutomatic() && entry.getLatestVersion() > build.version());
   }
 
   private void awaitTurn(ProjectionEntry entry, Runnable stopCheck) {

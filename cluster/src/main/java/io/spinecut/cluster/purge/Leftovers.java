@@ -11,6 +11,7 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.ProjectionName;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.DrainFence;
+import io.spinecut.cluster.storage.ForgottenVersions;
 import io.spinecut.cluster.storage.RemoteStorage;
 import io.spinecut.cluster.storage.StorageService;
 import io.spinecut.cluster.storage.StorageSettings;
@@ -30,14 +31,21 @@ import java.util.stream.Collectors;
 public final class Leftovers {
   private static final int WIDTH = 64;
 
-  /** The nodes that have some, and those that don't answer. */
-  record Sight(List<String> busy, List<String> silent) {}
+  /** The nodes that have yet to delete some, those that don't answer, and what none will delete. */
+  record Sight(
+      List<String> busy, List<String> silent, ForgottenVersions.Kept kept, List<String> held) {}
 
   private final Catalog catalog;
   private final CatalogAdmin voters;
   private final StorageService.Network network;
+  private final ForgottenVersions forgotten;
 
-  public Leftovers(Catalog catalog, CatalogAdmin voters, Function<String, Channel> channels) {
+  public Leftovers(
+      Catalog catalog,
+      CatalogAdmin voters,
+      Function<String, Channel> channels,
+      ForgottenVersions forgotten) {
+    this.forgotten = forgotten;
     this.catalog = catalog;
     this.voters = voters;
     Duration timeout = StorageSettings.fromSystemProperties().callTimeout();
@@ -45,29 +53,35 @@ public final class Leftovers {
   }
 
   Sight look(Purge purge) {
-    var sight = new Sight(new ArrayList<>(), new ArrayList<>());
+    List<String> busy = new ArrayList<>();
+    List<String> silent = new ArrayList<>();
     for (VoterStatus voter : voters.status()) {
       if (voter.getState() == VoterStatus.State.UNREACHABLE) {
-        sight.silent.add(voter.getName());
+        silent.add(voter.getName());
       } else if (voter.getErasedRevision() < purge.getEndRevision()) {
-        sight.busy.add(voter.getName());
+        busy.add(voter.getName());
       }
     }
     List<Member> workers =
         catalog.members().stream().filter(it -> it.getRole() == Member.Role.WORKER).toList();
     List<Optional<Set<String>>> held = Concurrency.system().map(workers, WIDTH, this::uploadsOn);
-    Set<String> doomed =
-        doomed(
-            held.stream().flatMap(Optional::stream).flatMap(Set::stream).distinct().toList(),
-            purge);
+    List<String> uploads =
+        held.stream().flatMap(Optional::stream).flatMap(Set::stream).distinct().toList();
+    Set<String> doomed = doomed(uploads, purge);
+    ForgottenVersions.Kept kept = forgotten.among(doomed);
+    doomed.removeAll(kept.uploads());
     for (int at = 0; at < workers.size(); at++) {
       if (held.get(at).isEmpty()) {
-        sight.silent.add(workers.get(at).getId());
+        silent.add(workers.get(at).getId());
       } else if (!Collections.disjoint(held.get(at).orElseThrow(), doomed)) {
-        sight.busy.add(workers.get(at).getId());
+        busy.add(workers.get(at).getId());
       }
     }
-    return sight;
+    return new Sight(busy, silent, kept, uploads);
+  }
+
+  ForgottenUploads forgotten(String document, Sight sight) {
+    return ForgottenUploads.of(document, sight.held(), catalog, forgotten);
   }
 
   private Optional<Set<String>> uploadsOn(Member worker) {
@@ -94,8 +108,10 @@ public final class Leftovers {
     for (int at = 0; at < uploads.size(); at++) {
       boolean hasEnded =
           states.get(at) == Upload.State.ABORTED || states.get(at) == Upload.State.DELETED;
-      // A conversion that never ended has no record.
-      if (hasEnded && catalog.upload(uploads.get(at)).map(it -> concerns(it, purge)).orElse(true)) {
+      if (hasEnded
+          && ForgottenUploads.origin(uploads.get(at), catalog)
+              .map(it -> concerns(it, purge))
+              .orElse(true)) {
         doomed.add(uploads.get(at));
       }
     }

@@ -14,17 +14,22 @@ import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.ForgottenVersions;
 import io.spinecut.cluster.storage.proto.VersionSummary;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 
 /**
  * A coordinator's part in purges. The catalog knows how far each has come, so any coordinator can
@@ -78,9 +83,9 @@ public final class Purger {
     this.leftovers = leftovers;
   }
 
-  /** Removes the earlier versions, under a user's mandate. */
-  public static Purge begin(Catalog mandated, String document) {
-    return mandated.purge(on(document).setBegin(BLANKS).build());
+  /** Removes the earlier versions, under a user's precondition. */
+  public static Purge begin(Catalog conditional, String document) {
+    return conditional.purge(on(document).setBegin(BLANKS).build());
   }
 
   /** Goes on with the document's last purge, or joins that work, and waits up to {@code wait}. */
@@ -138,11 +143,50 @@ public final class Purger {
       }
       purge = catalog.purge(step.build());
     }
-    return new Done(awaitNodes(purge, job));
+    Leftovers.Sight last = awaitNodes(purge, job);
+    checkNothingForgotten(last.kept(), leftovers.forgotten(document, last));
+    return new Done(last.silent());
   }
 
-  /** Returns those that don't answer, once the others have nothing left. */
-  private List<String> awaitNodes(Purge purge, Job job) {
+  /** A forgotten version may have been acknowledged, so only an operator gives it up. */
+  private static void checkNothingForgotten(
+      ForgottenVersions.Kept kept, ForgottenUploads forgotten) {
+    Set<String> own = new TreeSet<>(forgotten.own());
+    own.addAll(kept.sharers());
+    List<String> unknown = forgotten.unknown().stream().filter(it -> !own.contains(it)).toList();
+    if (kept.uploads().isEmpty() && own.isEmpty() && unknown.isEmpty()) {
+      return;
+    }
+    var message =
+        new StringBuilder(
+            "All else is purged, but workers keep files that a restore of the catalog has forgotten.");
+    if (!kept.uploads().isEmpty() && kept.sharers().isEmpty()) {
+      message.append(" Start or forget the workers that are down, and purge again.");
+    }
+    if (!own.isEmpty()) {
+      message.append(" These folders are of this document ").append(folders(own));
+    }
+    if (!unknown.isEmpty()) {
+      message
+          .append(" These may be of any document, as versions, projections, results or drafts ")
+          .append(folders(unknown));
+    }
+    if (!own.isEmpty() || !unknown.isEmpty()) {
+      message.append(
+          " They may be the only copy of what was stored after the catalog's backup. If you can"
+              + " give that up, delete them on every worker while it runs, and purge again.");
+    }
+    throw Refusals.conflict("PURGE_INCOMPLETE", message.toString());
+  }
+
+  private static String folders(Collection<String> uploads) {
+    return uploads.stream()
+        .map(it -> "holdings/" + it + "-*")
+        .collect(Collectors.joining(" ", "(", ")."));
+  }
+
+  /** Returns once the nodes that answer have nothing more to delete. */
+  private Leftovers.Sight awaitNodes(Purge purge, Job job) {
     job.stage = "deleting";
     long start = System.nanoTime();
     // A copy that was on its way may arrive after its folder has been deleted.
@@ -150,7 +194,7 @@ public final class Purger {
       Leftovers.Sight sight = leftovers.look(purge);
       clean = sight.busy().isEmpty() ? clean + 1 : 0;
       if (clean == 2) {
-        return sight.silent();
+        return sight;
       }
       if (clean == 0 && System.nanoTime() - start > PATIENCE.toNanos()) {
         throw Refusals.conflict(

@@ -70,39 +70,6 @@ public final class QueryService implements AutoCloseable {
       String visible,
       String tokenId,
       boolean analyze) {
-    /** One that has no token and isn't analyzed. */
-    public Request(
-        String document,
-        long version,
-        OptionalLong asOf,
-        String text,
-        Parameters parameters,
-        int limit,
-        Duration timeout,
-        @Nullable Storing storing,
-        boolean hold,
-        boolean reuse,
-        boolean projections,
-        long bytes,
-        String visible) {
-      this(
-          document,
-          version,
-          asOf,
-          text,
-          parameters,
-          limit,
-          timeout,
-          storing,
-          hold,
-          reuse,
-          projections,
-          bytes,
-          visible,
-          "",
-          false);
-    }
-
     Request withLimit(int rows) {
       return new Request(
           document,

@@ -34,13 +34,16 @@ public final class ResultService {
   /** The errors of a page that only a stored result has. */
   private static final Set<String> OUT_OF_REACH = Set.of("PAGE_TOO_FAR", "RESULT_TOO_LARGE");
 
+  private static final int ENGINE_OF_0_4 = 2;
+
   /** The largest entry of the ledger, with its copies on the way here. */
   private static final long LOOKUP_BYTES = 2 << 20;
 
   /** A query's state, and its rows if that is done. */
   public record Rows(QueryState state, @Nullable StoredResult result) {
-    public boolean areOfAnotherEngine() {
-      return state instanceof QueryState.Done done && isOfAnotherEngine(done);
+    /** Whether release 0.4.0 or an earlier one answered it. All since write Arrow alike. */
+    public boolean haveEarlierArrowForm() {
+      return state instanceof QueryState.Done done && done.outcome().getEngine() <= ENGINE_OF_0_4;
     }
   }
 
@@ -306,13 +309,14 @@ public final class ResultService {
    * Has a query's stored rows deleted and, unless that is refused or a repeat, stops their storing
    * here.
    */
-  public void release(QueryEntry entry, Catalog mandated) {
+  public void release(QueryEntry entry, Catalog conditional) {
     List<ResultName> names = new ArrayList<>();
-    for (int engine = 0; engine <= Outcomes.ENGINE; engine++) {
+    // During an upgrade, the next release may have stored them.
+    for (int engine = 0; engine <= Outcomes.ENGINE + 1; engine++) {
       names.add(ResultName.of(entry, engine, false));
       names.add(ResultName.of(entry, engine, true));
     }
-    if (results.release(names, mandated)) {
+    if (results.release(names, conditional)) {
       queries.stopStoring(entry, storing(false));
       queries.stopStoring(entry, storing(true));
     }

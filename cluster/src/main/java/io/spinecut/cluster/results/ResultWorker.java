@@ -61,6 +61,11 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
     return Sieve.or(shelves);
   }
 
+  /** For an engine that reaches even its own worker's files by calling it. */
+  public static Shelf.Opener shelvesBeside(long ownDisk, Channels channels) {
+    return Sieve.or(new Shelves(channels::get, ownDisk, null));
+  }
+
   @Override
   public void put(PutRequest request) {
     FileName file = FileName.parse(request.getFile());

@@ -334,9 +334,10 @@ public final class StoredResults {
 
   /**
    * Has the files of results deleted now. Whoever asks for one later has it computed again. A use
-   * that overtakes the mandate saves them all. Returns false for a repeat, which deletes nothing.
+   * that overtakes the precondition saves them all. Returns false for a repeat, which deletes
+   * nothing.
    */
-  public boolean release(List<ResultName> names, Catalog mandated) {
+  public boolean release(List<ResultName> names, Catalog conditional) {
     known.invalidateAll(names);
     List<String> lastUsedFirst =
         names.stream()
@@ -346,7 +347,7 @@ public final class StoredResults {
             .map(Upload::getId)
             .toList();
     // An older catalog checks each abort by itself, so the likeliest to be refused goes first.
-    return mandated.endResults(names.getFirst().upload(0), lastUsedFirst);
+    return conditional.endResults(names.getFirst().upload(0), lastUsedFirst);
   }
 
   /** Its attempts, the last used first. Their list comes last, so that a retry still finds it. */

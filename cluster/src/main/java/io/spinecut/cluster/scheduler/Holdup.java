@@ -2,7 +2,8 @@ package io.spinecut.cluster.scheduler;
 
 /**
  * How long background work must wait for queries. It waits out a spell of them, but under a load
- * that doesn't let up it runs for a tenth of the time. This has no clock or lock of its own.
+ * that doesn't let up it runs for a tenth of the time, or for {@linkplain #setOwedHalf half}. This
+ * has no clock or lock of its own.
  *
  * <p>The wait lingers after a spell, since the query is not over: other workers, perhaps on this
  * host, are still at its tasks, and its next superstep may follow.
@@ -15,6 +16,7 @@ final class Holdup {
   /** Running for a nanosecond makes up for this many of waiting. */
   private static final int EXCHANGE_RATE = 9;
 
+  private int exchangeRate = EXCHANGE_RATE;
   private boolean busy;
   private long spellStartNanos;
 
@@ -39,6 +41,18 @@ final class Holdup {
     }
   }
 
+  /** Whether the work is owed half of the time from now on, and not just a tenth. */
+  void setOwedHalf(boolean isOwedHalf, long now) {
+    advance(now);
+    exchangeRate = isOwedHalf ? 1 : EXCHANGE_RATE;
+  }
+
+  /** Whether queries have long left the work less than it is owed. */
+  boolean isStarved(long now) {
+    advance(now);
+    return owedNanos > LONGEST_NANOS - 2 * EXCHANGE_RATE * TURN_NANOS;
+  }
+
   /** For work that can't spare the gaps between spells. */
   void stopLingering() {
     lingerNanos = 0;
@@ -59,10 +73,10 @@ final class Holdup {
     }
     long held = busy ? elapsed : Math.min(elapsed, lingerNanos);
     lingerNanos = Math.max(0, lingerNanos - elapsed);
-    owedNanos = Math.clamp(owedNanos + held - EXCHANGE_RATE * (elapsed - held), 0, LONGEST_NANOS);
+    owedNanos = Math.clamp(owedNanos + held - exchangeRate * (elapsed - held), 0, LONGEST_NANOS);
     reckonedNanos = now;
     if (owedNanos == LONGEST_NANOS) {
-      owedNanos -= EXCHANGE_RATE * TURN_NANOS;
+      owedNanos -= exchangeRate * TURN_NANOS;
       reckonedNanos += TURN_NANOS;
     }
   }

@@ -33,6 +33,7 @@ public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
   private final Condition clear = lock.newCondition();
   private final Holdup holdup = new Holdup(System.nanoTime());
   private boolean busy;
+  private boolean owesHalf;
   private volatile boolean mayHoldBack;
   private volatile long buildNotedNanos = System.nanoTime() - BUILD_GRACE_NANOS;
   private int claims;
@@ -53,43 +54,63 @@ public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
     lock.lock();
     try {
       claims += change;
-      setBusy(claims > 0);
+      setBusy(claims > 0, claims > 0);
     } finally {
       lock.unlock();
     }
   }
 
   /**
-   * A projection is being built here, which is what will end the long queries. So for a while only
-   * short ones have the right of way. All other background work gains with it, since the build
-   * shares its threads and its memory.
+   * A projection is being built here, which is what will end the long queries. It still gives way
+   * to all of them, until they have long left it under half of the time. It then takes that half
+   * from the long ones. All other background work gains with it, since the build shares its threads
+   * and its memory.
    */
   public void noteBuild() {
     buildNotedNanos = System.nanoTime();
   }
 
-  public boolean isBuilding() {
+  private boolean isBuilding() {
     return System.nanoTime() - buildNotedNanos < BUILD_GRACE_NANOS;
   }
 
+  /** Whether a build has to take its time from queries, and so can't be nice to them. */
+  public boolean isBuildStarved() {
+    lock.lock();
+    try {
+      return isBuilding() && holdup.isStarved(System.nanoTime());
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** The caller makes one call at a time. */
-  void setBusy(boolean isBusy) {
-    if (isBusy == busy) {
+  void setBusy(boolean isBusy, boolean withShortQueries) {
+    boolean isOwedHalf = !withShortQueries && isBuilding();
+    if (isBusy == busy && isOwedHalf == owesHalf) {
       return;
     }
     lock.lock();
     try {
-      busy = isBusy;
-      mayHoldBack = true;
-      holdup.setBusy(isBusy, System.nanoTime());
-      if (!isBusy) {
-        if (isBuilding()) {
-          holdup.stopLingering();
-        }
-        clear.signalAll();
+      owesHalf = isOwedHalf;
+      holdup.setOwedHalf(isOwedHalf, System.nanoTime());
+      if (isBusy != busy) {
+        change(isBusy);
       }
     } finally {
       lock.unlock();
+    }
+  }
+
+  private void change(boolean isBusy) {
+    busy = isBusy;
+    mayHoldBack = true;
+    holdup.setBusy(isBusy, System.nanoTime());
+    if (!isBusy) {
+      if (isBuilding()) {
+        holdup.stopLingering();
+      }
+      clear.signalAll();
     }
   }
 

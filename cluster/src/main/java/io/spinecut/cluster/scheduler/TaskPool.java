@@ -94,9 +94,8 @@ final class TaskPool implements AutoCloseable {
       }
     }
     if (!isBackground) {
-      boolean isFull =
-          rightOfWay.isBuilding() ? queue.isHalfFullOfShortQueries() : queue.isHalfFull();
-      rightOfWay.setBusy(!closed && !isBlocked && isFull);
+      boolean isBusy = !closed && !isBlocked && queue.isHalfFull();
+      rightOfWay.setBusy(isBusy, isBusy && queue.isHalfFullOfShortQueries());
     }
   }
 

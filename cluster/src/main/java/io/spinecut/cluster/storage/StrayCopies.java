@@ -137,9 +137,7 @@ public final class StrayCopies {
   }
 
   private synchronized UnplacedFiles.Sight lookAtUnplaced() {
-    Map<String, Assignment> assignments = new HashMap<>();
-    peers.view().placements().forEach(it -> assignments.put(it.getUploadId(), Assignment.of(it)));
-    return unplacedFiles.look(Survey.take(peers.view().members(), assignments, peers));
+    return unplacedFiles.lookEverywhere();
   }
 
   private static List<Holding> holdings(Survey.Report report) {

@@ -102,6 +102,44 @@ final class UnplacedFiles {
     this.peers = peers;
   }
 
+  /** {@link #look} with a new survey. */
+  Sight lookEverywhere() {
+    return look(survey());
+  }
+
+  private Survey survey() {
+    Map<String, Assignment> assignments = new HashMap<>();
+    peers.view().placements().forEach(it -> assignments.put(it.getUploadId(), Assignment.of(it)));
+    return Survey.take(peers.view().members(), assignments, peers);
+  }
+
+  /** The segments that these forgotten uploads' manifests name, as far as they can be read now. */
+  Map<String, Set<String>> segmentsSharedBy(Set<String> forgotten) {
+    Survey survey = survey();
+    var _ = look(survey);
+    var _ = readManifests(forgotten, survey);
+    Map<String, Set<String>> shared = new HashMap<>();
+    for (Folder folder : folders(forgotten::contains).toList()) {
+      Set<String> segments =
+          shared.computeIfAbsent(folder.holding.getUpload(), _ -> new HashSet<>());
+      folder.files.forEach(file -> segments.addAll(named.getOrDefault(file, List.of())));
+    }
+    return shared;
+  }
+
+  /** The forgotten uploads whose manifests name any of these, as far as they have been read. */
+  List<String> sharersOf(Set<String> segments) {
+    return folders(_ -> true)
+        .filter(folder ->
+            folder.files.stream()
+                .flatMap(file -> named.getOrDefault(file, List.of()).stream())
+                .anyMatch(segments::contains))
+        .map(folder -> folder.holding.getUpload())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** Call it from one thread at a time, with a survey of every worker and placement. */
   Sight look(Survey survey) {
     folders.keySet().removeIf(disk -> epoch != survey.epoch || peers.view().holder(disk).isEmpty());

@@ -51,6 +51,42 @@ class ClusterAppendTest {
   }
 
   @Test
+  void theFirstAppendStoresItsSourceAsTheFirstVersion() {
+    String path = "/v1/documents/nightly/append?format=csv";
+    for (int repeat = 0; repeat < 2; repeat++) {
+      JsonNode first = admin.send("POST", path, "k\n1\n", "Idempotency-Key", "monday").json();
+      assertThat(first.path("version").asLong()).as("%s", first).isEqualTo(1);
+    }
+    admin.send("POST", path, "k\n2\n").expect(201);
+    assertThat(content("nightly")).isEqualTo("{\"k\":1}\n{\"k\":2}");
+
+    append("guarded", "", "<r/>", "If-Match", "1").expect(404);
+    append("guarded", "", "<r k=\"1\"><a/></r>", "If-Match", "0").expect(201);
+    assertThat(append("guarded", "", "<r/>", "If-Match", "0").json().toString())
+        .contains("VERSION_MISMATCH");
+    assertThat(content("guarded")).isEqualTo("<r k=\"1\"><a/></r>");
+  }
+
+  @Test
+  void racingFirstAppendsAreAllApplied() {
+    String large = "<a w='1'>x</a>".repeat(100_000);
+    IntStream.range(0, 8)
+        .mapToObj(n ->
+            CompletableFuture.supplyAsync(
+                () ->
+                    cluster
+                        .admin(n % 2 == 0 ? "c1" : "q1")
+                        .send(
+                            "POST",
+                            "/v1/documents/raced-first/append",
+                            "<r><n>%s</n>%s</r>".formatted(1 << n, n < 2 ? large : "")),
+                Thread::startVirtualThread))
+        .toList()
+        .forEach(reply -> reply.join().expect(201));
+    assertThat(ask("raced-first", "sum(/r/n) + sum(/r/a/@w)")).isEqualTo("200255");
+  }
+
+  @Test
   void linesGoIntoAnArrayOfAJsonDocument() {
     admin.send("PUT", "/v1/documents/j?format=json", "{\"a\":[1],\"b\":2}").expect(201);
     admin.send("POST", "/v1/documents/j/append?format=jsonl&under=/json/a", "2\n{}\n").expect(201);
@@ -134,7 +170,9 @@ class ClusterAppendTest {
     assertThat(append("once", "", "<r><b/></r>", headers).expect(201)).isEqualTo(first);
     admin.remove("/v1/documents/once").expect(200);
     assertThat(append("once", "", "<r><b/></r>", headers).refusal(409)).isEqualTo("UPLOAD_CLOSED");
-    append("once", "", "<r/>", "Idempotency-Key", "new").expect(404);
+    append("once", "/r", "<r/>", "Idempotency-Key", "new").expect(404);
+    append("once", "", "<r><d/></r>", "Idempotency-Key", "anew").expect(201);
+    assertThat(content("once")).isEqualTo("<r><d/></r>");
   }
 
   @Test
@@ -151,7 +189,7 @@ class ClusterAppendTest {
     admin.send("PUT", "/v1/documents/kept?append=true", "<r><b/></r>").expect(400);
     assertThat(admin.send("POST", "/v1/documents/kept/append?format=json", "[1]").refusal(400))
         .isEqualTo("WRONG_FORMAT");
-    assertThat(append("absent", "", "<r/>").refusal(404)).isEqualTo("NO_SUCH_DOCUMENT");
+    assertThat(append("absent", "/r", "<r/>").refusal(404)).isEqualTo("NO_SUCH_DOCUMENT");
     assertThat(admin.get("/v1/documents/kept").json().path("version").asLong()).isEqualTo(1);
   }
 

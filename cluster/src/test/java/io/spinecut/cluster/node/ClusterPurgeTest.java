@@ -168,6 +168,32 @@ class ClusterPurgeTest {
   }
 
   @Test
+  void anotherDocumentsRefusalsKeepTheirCodesAndLoseTheirMessages() {
+    user.ingest("unrelated", "<r/>");
+    user.ingest("contested", "<r/>");
+    String[] loser = {"Idempotency-Key", "loser", "If-Match", "1"};
+    String upload =
+        "/v1/uploads/"
+            + user.send("POST", "/v1/uploads?document=contested&format=xml", "", loser)
+                .expect(200)
+                .path("upload")
+                .asText();
+    user.send("PUT", upload + "?offset=0", "<r/>").expect(200);
+    user.ingest("contested", "<r><a/></r>");
+    Supplier<ApiUser.Reply> malformed =
+        () -> user.send("PUT", "/v1/documents/bad?format=xml", "<r></zoe>", "Idempotency-Key", "k");
+    ApiUser.Reply refused = malformed.get();
+    assertThat(refused.body()).contains("MISMATCHED_", "zoe");
+    assertThat(user.commit(upload, "<r/>").body()).contains("VERSION_MISMATCH");
+
+    assertThat(purge("unrelated")).isEmpty();
+
+    assertThat(user.commit(upload, "<r/>").body()).contains("VERSION_MISMATCH");
+    assertThat(malformed.get().body()).contains("MISMATCHED_", "purge").doesNotContain("zoe");
+    assertThat(malformed.get().status()).isEqualTo(refused.status());
+  }
+
+  @Test
   void aFollowUpThatAPurgeOvertakesShowsNothing() {
     var asked = Map.of("query", "string-join(//a)");
     overtake("followed", () -> user.post("/v1/queries/followed/follow-up", asked));

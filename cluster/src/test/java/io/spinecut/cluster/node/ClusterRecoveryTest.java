@@ -21,6 +21,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +33,7 @@ class ClusterRecoveryTest {
   private static final String REPLACE = "/v1/admin/voters/replace";
 
   @TempDir Path dir;
+  @TempDir Path gone;
 
   @Test
   void noTokenOutlivesARestore() throws IOException {
@@ -91,12 +96,7 @@ class ClusterRecoveryTest {
       var erasure = Map.of("query", "delete node /json/_[last()]");
       admin.post("/v1/documents/doc/update?wait=60000", erasure).expect(201);
       voters.backup(dir.resolve("backup"));
-      String purge = "/v1/documents/doc/purge";
-      ApiUser.Reply reply = admin.send("POST", admin.ticketed(purge + "?wait=0"), "");
-      while (reply.status() == 202) {
-        reply = admin.send("POST", purge + "/wait?wait=60000", "");
-      }
-      reply.expect(200);
+      purge(admin).expect(200);
 
       cluster.stop("c1");
       Files.move(dir.resolve("c1"), dir.resolve("lost"));
@@ -112,6 +112,152 @@ class ClusterRecoveryTest {
       fresh.send("POST", "/v1/documents/doc/append?format=jsonl", kept).expect(201);
       assertThat(fresh.get("/v1/documents/doc/content").body()).isEqualTo(kept + kept);
     }
+  }
+
+  @Test
+  void aPurgeDoesAllElseAndNamesTheFoldersOfAForgottenAppend() throws IOException {
+    try (TestCluster cluster = new TestCluster(dir);
+        Channels channels = new Channels(NodeIdentity.load(dir.resolve("secrets")))) {
+      NodeConfig config = cluster.config("c1", Map.of());
+      CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
+      ApiUser admin = cluster.admin("c1");
+      String rows = "{\"who\":\"anyone\"}\n".repeat(20_000);
+      admin.send("PUT", "/v1/documents/doc?format=jsonl", rows).expect(201);
+      admin.query("asked", "doc", "count(//who[. = 'only-in-a-query'])").expect(200);
+      voters.backup(dir.resolve("backup"));
+      admin.send("POST", "/v1/documents/doc/append?format=jsonl", "{}").expect(201);
+      Catalog before = RemoteCatalog.connect(channels, config.catalogAddresses());
+      String forgotten = before.resolve("doc", 2, Duration.ZERO).getUploadId();
+
+      cluster.stop("c1");
+      Files.move(dir.resolve("c1"), dir.resolve("lost"));
+      Voter.restore(Node.voterConfig(config), dir.resolve("backup"));
+      cluster.start("c1", Map.of());
+      ApiUser fresh = cluster.admin("q1").withToken(voters.newAdminToken());
+      TestCluster.await(() -> fresh.get("/v1/documents/doc/content").status() == 200);
+      var inTheLog = new FileSearch(List.of("only-in-a-query"));
+      assertThat(inTheLog.in(dir.resolve("c1"))).isNotEmpty();
+      fresh.remove("/v1/documents/doc").expect(200);
+
+      ApiUser.Reply reply = purge(fresh);
+      assertThat(reply.refusal(409)).isEqualTo("PURGE_INCOMPLETE");
+      assertThat(reply.body()).contains("holdings/" + forgotten + "-*");
+      assertThat(inTheLog.in(dir.resolve("c1"))).isEmpty();
+      assertThat(foldersOf(forgotten)).isNotEmpty();
+
+      for (Path folder : foldersOf(forgotten)) {
+        Files.move(folder, Files.createTempDirectory(dir, "gone").resolve("x"));
+      }
+      purge(fresh).expect(200);
+    }
+  }
+
+  @Test
+  void aPurgeNamesAForgottenProjectionResultAndVersion() throws IOException {
+    try (TestCluster cluster = new TestCluster(dir);
+        Channels channels = new Channels(NodeIdentity.load(dir.resolve("secrets")))) {
+      NodeConfig config = cluster.config("c1", Map.of());
+      CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
+      ApiUser admin = cluster.admin("c1");
+      String rows = "{\"who\":\"anyone\"}\n".repeat(3_000) + "{\"who\":\"zoe@erased.example\"}";
+      admin.send("PUT", "/v1/documents/doc?format=jsonl", rows).expect(201);
+      voters.backup(dir.resolve("backup"));
+      admin.post("/v1/documents/doc/projections", Map.of("rows", "/json/_", "key", "who"));
+      TestCluster.await(
+          () -> admin.get("/v1/documents/doc/projections").body().contains("\"ready\""));
+      admin.query("table", "doc", "for $r in /json/_ return [$r/who]").expect(200);
+      assertThat(admin.get("/v1/queries/table/rows").body()).contains("zoe@erased.example");
+      admin.send("PUT", "/v1/documents/doc?format=jsonl", rows).expect(201);
+      Catalog before = RemoteCatalog.connect(channels, config.catalogAddresses());
+      String version = before.resolve("doc", 2, Duration.ZERO).getUploadId();
+
+      ApiUser fresh = restore(cluster, voters);
+      TestCluster.await(() -> fresh.get("/v1/documents/doc/content").status() == 200);
+      fresh.remove("/v1/documents/doc").expect(200);
+
+      ApiUser.Reply reply = purge(fresh);
+      assertThat(reply.refusal(409)).isEqualTo("PURGE_INCOMPLETE");
+      assertThat(reply.body()).contains("may be of any document", "holdings/" + version + "-*");
+      assertThat(foldersOf(version)).isNotEmpty();
+      var search = new FileSearch(List.of("zoe@erased.example"));
+      assertThat(search.in(dir)).isNotEmpty();
+
+      for (Matcher named = Pattern.compile("holdings/(\\w+)-").matcher(reply.body());
+          named.find(); ) {
+        for (Path folder : foldersOf(named.group(1))) {
+          Files.move(folder, gone.resolve(UUID.randomUUID().toString()));
+        }
+      }
+      purge(fresh).expect(200);
+      assertThat(search.in(dir)).isEmpty();
+    }
+  }
+
+  @Test
+  void aPurgePassesOverWhatWasForgottenOfAnotherDocument() throws IOException {
+    try (TestCluster cluster = new TestCluster(dir);
+        Channels channels = new Channels(NodeIdentity.load(dir.resolve("secrets")))) {
+      NodeConfig config = cluster.config("c1", Map.of());
+      CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
+      ApiUser admin = cluster.admin("c1");
+      String rows = "{\"who\":\"anyone\"}\n".repeat(20_000);
+      String append = "/v1/documents/other/append?format=jsonl";
+      admin.ingest("doc", "<r/>");
+      admin.send("POST", append, rows).expect(201);
+      admin.send("POST", append, rows).expect(201);
+      voters.backup(dir.resolve("backup"));
+      purge(admin, "other").expect(200);
+      admin.send("POST", append, "{}").expect(201);
+      Catalog before = RemoteCatalog.connect(channels, config.catalogAddresses());
+      String forgotten = before.resolve("other", 3, Duration.ZERO).getUploadId();
+      List<String> workers =
+          before.members().stream()
+              .filter(it -> it.getRole() == Member.Role.WORKER)
+              .map(Member::getId)
+              .toList();
+
+      // So the cluster can't find the rewritten version before it is removed.
+      workers.forEach(cluster::stop);
+      ApiUser fresh = restore(cluster, voters);
+      fresh.remove("/v1/documents/other").expect(200);
+      workers.forEach(it -> cluster.start(it, Map.of()));
+      TestCluster.await(() -> fresh.get("/v1/documents/doc/content").status() == 200);
+
+      purge(fresh).expect(200);
+      assertThat(foldersOf(forgotten)).isNotEmpty();
+    }
+  }
+
+  private ApiUser restore(TestCluster cluster, CatalogAdmin voters) throws IOException {
+    cluster.stop("c1");
+    Files.move(dir.resolve("c1"), gone.resolve("c1"));
+    Voter.restore(Node.voterConfig(cluster.config("c1", Map.of())), dir.resolve("backup"));
+    cluster.start("c1", Map.of());
+    ApiUser fresh = cluster.admin("c1").withToken(voters.newAdminToken());
+    TestCluster.await(() -> fresh.get("/v1/admin/tokens").status() == 200);
+    return fresh;
+  }
+
+  private List<Path> foldersOf(String upload) {
+    return Stream.of(dir.toFile().list())
+        .map(node -> dir.resolve(node).resolve("data/holdings"))
+        .filter(Files::isDirectory)
+        .flatMap(it -> Stream.of(it.toFile().list()).map(it::resolve))
+        .filter(it -> it.getFileName().toString().startsWith(upload + "-"))
+        .toList();
+  }
+
+  private static ApiUser.Reply purge(ApiUser user) {
+    return purge(user, "doc");
+  }
+
+  private static ApiUser.Reply purge(ApiUser user, String document) {
+    String purge = "/v1/documents/" + document + "/purge";
+    ApiUser.Reply reply = user.send("POST", user.ticketed(purge + "?wait=0"), "");
+    while (reply.status() == 202) {
+      reply = user.send("POST", purge + "/wait?wait=60000", "");
+    }
+    return reply;
   }
 
   private static Member listed(Catalog catalog, String id) {

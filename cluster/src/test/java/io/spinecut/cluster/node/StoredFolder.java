@@ -15,6 +15,8 @@ final class StoredFolder {
   static final String TOKEN = "the-stored-folders-token";
   static final String REVOKED_TOKEN = "a-token-that-was-revoked";
   static final String TOTAL = "sum(//item/@n)";
+  static final String GROUPS =
+      "max(for $item in //item group by $n := string($item/@n) return sum($item/@n))";
   static final String JSON = "{\"a\":[1,2.50,null],\"b\":{\"c\":\"é\"}}";
 
   /** The catalog stores its nodes' addresses, so they are the same each time. */

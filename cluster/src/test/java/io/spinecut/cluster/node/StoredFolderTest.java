@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * files again: a release that changes a format adds one, from {@link StoredFolderWriter}.
  */
 @ParameterizedClass
-@ValueSource(strings = {"1.zip", "2.zip", "3.zip", "3-appendix.zip", "4.zip"})
+@ValueSource(
+    strings = {"1.zip", "2.zip", "3.zip", "3-appendix.zip", "4.zip", "4-catalog-6.zip", "5.zip"})
 class StoredFolderTest {
   @Parameter String name = "";
   @TempDir Path dir;
@@ -63,6 +64,11 @@ class StoredFolderTest {
         .isEqualTo("TOKEN_INVALID");
     assertThat(ada.query("answered", "list", TOTAL).answer()).isEqualTo("55");
     assertThat(ada.query("new", "list", TOTAL).answer()).isEqualTo("4501500");
+    if (hasProjection()) {
+      ApiUser.Reply groups = ada.query("groups", "list", StoredFolder.GROUPS);
+      assertThat(groups.answer()).isEqualTo("3000");
+      assertThat(groups.json().at("/stats/projections")).isNotEmpty();
+    }
     assertThat(ada.ingest("list", StoredFolder.xml(1)).path("version").asInt()).isEqualTo(3);
     if (hasAppends()) {
       ada.send("POST", "/v1/documents/shared/append", StoredFolder.xml(1)).expect(201);
@@ -72,7 +78,9 @@ class StoredFolderTest {
 
   @Test
   void theBackupRestoresAfterTheVersionsWereConvertedAndTheirOldFilesDeleted() throws IOException {
-    assumeTrue(name.equals("2.zip"), "it is slow, and the same for every old format");
+    assumeTrue(
+        name.equals("2.zip") || name.equals("4-catalog-6.zip"),
+        "it is slow, so it runs once without shared files and once with them");
     ApiUser ada = start();
     TestCluster.await(() -> ada.get("/v1/documents").status() == 200);
     TestCluster.await(
@@ -87,7 +95,7 @@ class StoredFolderTest {
 
   @Test
   void whatAppendsWroteGetsThePresentFormatToo() {
-    assumeTrue(hasAppends());
+    assumeTrue(name.equals("4.zip"), "only chunks of format 4 were appended to in an older format");
     ApiUser ada = start();
     TestCluster.await(() -> ada.get("/v1/documents").status() == 200);
     ada.remove("/v1/documents/shared?version=2").expect(200);
@@ -96,7 +104,15 @@ class StoredFolderTest {
         .isEqualToIgnoringNewLines(StoredFolder.xml(4_000));
   }
 
+  /** The two appends' own files may stay, but not the first version's, which they shared. */
   private boolean hasOnlyConvertedFiles() {
+    if (hasAppends()) {
+      List<String> uploads = holdings().map(it -> it.split("-", 2)[0]).distinct().toList();
+      List<String> converted =
+          uploads.stream().filter(it -> it.matches("\\w{32}" + Conventions.CONVERTED)).toList();
+      return converted.size() >= 3
+          && converted.stream().noneMatch(it -> uploads.contains(it.substring(0, 32)));
+    }
     return holdings().allMatch(it -> it.matches("\\w{32}" + Conventions.CONVERTED + "-\\d.*"));
   }
 
@@ -161,6 +177,10 @@ class StoredFolderTest {
       assertThat(user.get("/v1/documents/shared/content").body())
           .isEqualToIgnoringNewLines(StoredFolder.xml(4_000));
     }
+  }
+
+  private boolean hasProjection() {
+    return name.compareTo("5") > 0;
   }
 
   private boolean hasAppends() {

@@ -79,9 +79,17 @@ final class StoredFolderWriter {
       ada.send("PUT", "/v1/documents/object?format=json", StoredFolder.JSON).expect(201);
       ada.keep("object", 2).expect(200);
       grow(ada);
+      project(ada);
       new CatalogAdmin(channels, c1.catalogAddresses()).backup(dir.resolve("backup"));
       catalog.removeMember("q1");
     }
+  }
+
+  private static void project(ApiUser user) {
+    String path = "/v1/documents/list/projections";
+    user.post(path, Map.of("rows", "//item", "key", "string(@n)")).expect(200);
+    TestCluster.await(
+        () -> user.get(path).json().at("/projections/0/state").asText().equals("ready"));
   }
 
   /** Two versions that share the chunks of a removed one. */

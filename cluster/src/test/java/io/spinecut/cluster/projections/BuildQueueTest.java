@@ -3,6 +3,7 @@ package io.spinecut.cluster.projections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import io.spinecut.cluster.catalog.state.ProjectionName;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,18 @@ class BuildQueueTest {
   }
 
   @Test
+  void oneThatIsReadOftenIsBuiltAgainBeforeOneForADearerButRareQuery() {
+    ProjectionEntry rare = forQueryOf(5).toBuilder().setUses(2).build();
+    ProjectionEntry common = forQueryOf(1).toBuilder().setUses(80).build();
+    assertThat(queue.next(List.of(rare, common), 0)).contains(common);
+    queue.begin(rare, 0);
+    queue.begin(common, 1);
+    assertThat(List.of(rare, common))
+        .filteredOn(it -> queue.isInTurn(it, 2))
+        .containsExactly(common);
+  }
+
+  @Test
   void oneThatAUserAsksForWaitsForNoAutomaticOne() {
     ProjectionEntry asked = entry("asked", false, 1);
     assertThat(queue.next(List.of(first, asked), 0)).contains(asked);
@@ -89,6 +102,26 @@ class BuildQueueTest {
     queue.begin(first, 0);
     assertThat(queue.end(first, true, true, 600 * SECOND)).isOne();
     assertThat(queue.next(List.of(first), 602 * SECOND)).contains(first);
+  }
+
+  @Test
+  void oneThatWasOutdatedRestsForLongOnlyTheSecondTimeInARow() {
+    ProjectionEntry again = entry("first", true, 2);
+    queue.begin(first, 0);
+    assertThat(queue.end(first, true, false, 100 * SECOND)).isZero();
+    assertThat(queue.next(List.of(again), 102 * SECOND)).contains(again);
+    queue.begin(again, 102 * SECOND);
+    assertThat(queue.end(again, true, false, 202 * SECOND)).isZero();
+    assertThat(queue.next(List.of(again), 601 * SECOND)).isEmpty();
+    assertThat(queue.next(List.of(again), 602 * SECOND)).contains(again);
+  }
+
+  @Test
+  void anOutdatedBuildIsStoppedUnlessAUserHasAskedForIt() {
+    var build = new ProjectionName("doc", "first", 1);
+    assertThat(ProjectionBuilder.wants(first, build)).isTrue();
+    assertThat(ProjectionBuilder.wants(entry("first", true, 2), build)).isFalse();
+    assertThat(ProjectionBuilder.wants(entry("first", false, 2), build)).isTrue();
   }
 
   @Test

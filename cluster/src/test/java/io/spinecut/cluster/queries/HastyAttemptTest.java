@@ -8,10 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.InProcessCatalog;
-import io.spinecut.cluster.catalog.state.Conventions;
-import io.spinecut.query.syntax.Parameters;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -57,19 +54,6 @@ class HastyAttemptTest {
   }
 
   static QueryService.Request request(Duration timeout) {
-    return new QueryService.Request(
-        "doc",
-        Conventions.LATEST,
-        OptionalLong.empty(),
-        "count(//a)",
-        Parameters.NONE,
-        10,
-        timeout,
-        null,
-        false,
-        false,
-        true,
-        0,
-        "");
+    return QueryRequests.of("count(//a)", timeout);
   }
 }

@@ -9,11 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.cluster.catalog.CallerDeadline;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.InProcessCatalog;
-import io.spinecut.cluster.catalog.state.Conventions;
-import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -63,21 +60,7 @@ class LateQueryTest {
   }
 
   private void submit(String id, Duration left) {
-    var request =
-        new QueryService.Request(
-            "doc",
-            Conventions.LATEST,
-            OptionalLong.empty(),
-            "count(//a)",
-            Parameters.NONE,
-            10,
-            AMPLE,
-            null,
-            false,
-            false,
-            true,
-            0,
-            "");
+    var request = QueryRequests.of("count(//a)", AMPLE);
     CallerDeadline.run(
         System.nanoTime() + left.toNanos(), () -> queries.submit(USER, id, request, AMPLE));
   }

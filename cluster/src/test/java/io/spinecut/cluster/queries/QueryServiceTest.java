@@ -16,11 +16,10 @@ import io.grpc.Channel;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
-import io.spinecut.cluster.catalog.proto.Mandate;
+import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Version;
-import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.ResultName;
@@ -34,7 +33,6 @@ import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -44,6 +42,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -229,13 +228,22 @@ class QueryServiceTest {
     assertRefused("NO_SUCH_DOCUMENT", () -> results.rows(USER, "q", true, WAIT));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Outcomes.ENGINE - 1, Outcomes.ENGINE + 1})
+  void aNeighbouringReleasesRowsKeepTheArrowFormOfThisOne(int engine) {
+    recordTable(engine, numbers(0, 5, 5));
+    var results = new ResultService(queries, storedResults());
+
+    assertThat(results.rows(USER, "q", true, WAIT).haveEarlierArrowForm()).isFalse();
+  }
+
   @Test
   void anotherEnginesFirstPageIsServedInPartsAndAsAFile() {
     recordTable(0, numbers(0, 5, 5));
     var results = new ResultService(queries, storedResults());
 
     assertPage(results, new Page(2, 2), numbers(2, 4, 5));
-    assertThat(results.rows(USER, "q", true, WAIT).areOfAnotherEngine()).isTrue();
+    assertThat(results.rows(USER, "q", true, WAIT).haveEarlierArrowForm()).isTrue();
     StoredResult file = Objects.requireNonNull(results.rows(USER, "q", true, WAIT).result());
     assertThat(file.page(0, 10, AnswerJson::encode)).isEqualTo(AnswerJson.encode(numbers(0, 5, 5)));
   }
@@ -395,14 +403,14 @@ class QueryServiceTest {
     answerElsewhere();
     var results = new ResultService(queries, storedResults());
     String token = catalog.addToken(USER, Token.Role.READ, Tokens.hash("secret")).getId();
-    var mandate = Mandate.newBuilder().setTokenId(token).setTicket("repeated");
-    results.release(recorded(), catalog.under(mandate.build()));
+    var precondition = Precondition.newBuilder().setTokenId(token).setTicket("repeated");
+    results.release(recorded(), catalog.under(precondition.build()));
     meanwhile =
         () -> {
           if (ticket.equals("new") || ticket.equals("refused")) {
-            mandate.setRevision(catalog.changes(0, 0).getRevision());
+            precondition.setRevision(catalog.changes(0, 0).getRevision());
           }
-          Catalog late = catalog.under(mandate.setTicket(ticket).build());
+          Catalog late = catalog.under(precondition.setTicket(ticket).build());
           if (ticket.equals("old")) {
             assertRefused("REQUEST_OVERTAKEN", () -> results.release(recorded(), late));
           } else if (ticket.equals("refused")) {
@@ -445,21 +453,7 @@ class QueryServiceTest {
   void aFullLineRefusesANewQueryBeforeItIsReadButNoPoll() {
     CompletableFuture<Boolean> over = new CompletableFuture<>();
     meanwhile = over::join;
-    var request =
-        new QueryService.Request(
-            "doc",
-            Conventions.LATEST,
-            OptionalLong.empty(),
-            TEXT,
-            Parameters.NONE,
-            10,
-            WAIT,
-            null,
-            false,
-            false,
-            true,
-            0,
-            "");
+    var request = QueryRequests.of(TEXT, WAIT);
     for (int id = 0; id < 7; id++) {
       queries.submit(USER, "q" + id, request, Duration.ZERO);
     }
@@ -478,21 +472,7 @@ class QueryServiceTest {
   }
 
   private QueryState submit(String text, Duration timeout, Duration wait) {
-    var request =
-        new QueryService.Request(
-            "doc",
-            Conventions.LATEST,
-            OptionalLong.empty(),
-            text,
-            Parameters.NONE,
-            10,
-            timeout,
-            null,
-            false,
-            false,
-            true,
-            0,
-            "");
+    var request = QueryRequests.of(text, timeout);
     return queries.submit(USER, "q", request, wait);
   }
 

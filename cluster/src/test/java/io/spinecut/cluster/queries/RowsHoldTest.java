@@ -15,12 +15,9 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
-import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.QueryVersions;
-import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,21 +92,7 @@ class RowsHoldTest {
   }
 
   private QueryEntry askAndLoseTheCoordinator(String text) {
-    var request =
-        new QueryService.Request(
-            "doc",
-            Conventions.LATEST,
-            OptionalLong.empty(),
-            text,
-            Parameters.NONE,
-            10,
-            QueryService.DEFAULT_TIMEOUT,
-            null,
-            true,
-            false,
-            true,
-            0,
-            "");
+    var request = QueryRequests.holding(text, QueryService.DEFAULT_TIMEOUT);
     CompletableFuture<Evaluator.Opened> opened = new CompletableFuture<>();
     try (var queries = new QueryService(catalog, (_, _) -> opened.join(), (_, _, _) -> {}, 4, 4)) {
       return queries.submit(USER, "q", request, Duration.ZERO).entry();

@@ -12,8 +12,8 @@ import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
-import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.results.proto.Bytes;
@@ -223,18 +223,18 @@ class StoredResultsTest {
     List<ResultName> forms = List.of(NAME, new ResultName(USER, "q", "pin", 1, false, List.of()));
     var _ = results.store(forms.getLast(), () -> false, StoredResultsTest::emptyTable);
     Token token = catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash(Tokens.generate()));
-    Mandate.Builder mandate =
-        Mandate.newBuilder()
+    Precondition.Builder precondition =
+        Precondition.newBuilder()
             .setTokenId(token.getId())
             .setRevision(catalog.changes(0, 0).getRevision());
     assertThat(results.confirm(forms.get(used))).isPresent();
 
     assertRefused(
-        "REQUEST_OVERTAKEN", () -> results.release(forms, catalog.under(mandate.build())));
+        "REQUEST_OVERTAKEN", () -> results.release(forms, catalog.under(precondition.build())));
     assertThat(forms).allMatch(form -> results.confirm(form).isPresent());
 
-    mandate.setRevision(catalog.changes(0, 0).getRevision());
-    results.release(forms, catalog.under(mandate.build()));
+    precondition.setRevision(catalog.changes(0, 0).getRevision());
+    results.release(forms, catalog.under(precondition.build()));
     assertThat(forms).noneMatch(form -> results.confirm(form).isPresent());
   }
 
@@ -244,13 +244,14 @@ class StoredResultsTest {
     var _ = results.store(forms.getLast(), () -> false, StoredResultsTest::emptyTable);
     Token token = catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash(Tokens.generate()));
     long revision = catalog.changes(0, 0).getRevision();
-    Catalog mandated =
-        catalog.under(Mandate.newBuilder().setTokenId(token.getId()).setRevision(revision).build());
+    Catalog conditional =
+        catalog.under(
+            Precondition.newBuilder().setTokenId(token.getId()).setRevision(revision).build());
     InvocationHandler usingFirst =
         (_, method, arguments) -> {
           var _ = results.confirm(NAME);
           try {
-            return method.invoke(mandated, arguments);
+            return method.invoke(conditional, arguments);
           } catch (InvocationTargetException e) {
             throw Objects.requireNonNull(e.getCause());
           }

@@ -11,7 +11,16 @@ class HoldupTest {
 
   /** Of the milliseconds of a minute, how many were busy and yet open to background work. */
   private static int letThrough(IntPredicate isBusy) {
+    return letThrough(new Holdup(0), isBusy);
+  }
+
+  private static Holdup owedHalf() {
     Holdup holdup = new Holdup(0);
+    holdup.setOwedHalf(true, 0);
+    return holdup;
+  }
+
+  private static int letThrough(Holdup holdup, IntPredicate isBusy) {
     int through = 0;
     boolean wasBusy = false;
     for (int time = 0; time < MINUTE; time++) {
@@ -43,6 +52,20 @@ class HoldupTest {
   @Test
   void aLoadThatNeverLetsUpLeavesATenth() {
     assertThat(letThrough(_ -> true)).isBetween(MINUTE / 12, MINUTE / 10);
+  }
+
+  @Test
+  void workThatIsOwedHalfStillWaitsOutQueriesThatLeaveItThat() {
+    Holdup holdup = owedHalf();
+    assertThat(letThrough(holdup, time -> time % 7_000 < 3_000)).isZero();
+    assertThat(holdup.isStarved(MINUTE * MILLIS)).isFalse();
+  }
+
+  @Test
+  void workThatIsOwedHalfTakesItFromALoadThatNeverLetsUp() {
+    Holdup holdup = owedHalf();
+    assertThat(letThrough(holdup, _ -> true)).isBetween(MINUTE * 9 / 20, MINUTE / 2);
+    assertThat(holdup.isStarved(MINUTE * MILLIS)).isTrue();
   }
 
   @Test

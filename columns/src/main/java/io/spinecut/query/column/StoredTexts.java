@@ -2,6 +2,7 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
@@ -162,7 +163,9 @@ public final class StoredTexts extends Texts {
 
   @Override
   public void retainLongerThan(int bytes, long[] rows) {
-    if (column != null && column.mayBeLongerThan(bytes)) {
+    if (column != null
+        && column.mayBeLongerThan(bytes)
+        && !(bytes >= Numeral.WHOLE_BYTES && column.areAllLongs())) {
       super.retainLongerThan(bytes, rows);
     } else {
       Bits.clearAll(rows, scratch.rows());

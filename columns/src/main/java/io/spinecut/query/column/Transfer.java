@@ -239,23 +239,33 @@ public abstract class Transfer {
   /** Between any rows, given each target's source, which is one of the candidates. */
   public static Transfer byRow(
       Scratch scratch, long[] candidates, long[] allTargets, Supplier<int[]> byTarget) {
+    return byRow(scratch, candidates, scratch, allTargets, byTarget);
+  }
+
+  /** The same between the rows of two scratches. */
+  public static Transfer byRow(
+      Scratch ofSources,
+      long[] candidates,
+      Scratch ofTargets,
+      long[] allTargets,
+      Supplier<int[]> byTarget) {
     Lazy<int[]> known = new Lazy<>(byTarget);
-    return new Transfer(scratch, scratch) {
+    return new Transfer(ofSources, ofTargets) {
       @Override
       public long[] targetsOf(long[] rows) {
-        if (scratch.isWithin(candidates, rows)) {
+        if (from.isWithin(candidates, rows)) {
           return allTargets;
         }
-        long[] found = scratch.copy(allTargets);
-        scratch.retain(found, row -> Bits.get(rows, sourceOf(row)));
+        long[] found = to.copy(allTargets);
+        to.retain(found, row -> Bits.get(rows, sourceOf(row)));
         return found;
       }
 
       @Override
       public long[] sourcesOf(long[] targets) {
-        long[] found = scratch.emptyMask();
-        int[] listed = scratch.ints();
-        for (int at = 0, count = Bits.list(targets, scratch.rows(), listed); at < count; at++) {
+        long[] found = from.emptyMask();
+        int[] listed = to.ints();
+        for (int at = 0, count = Bits.list(targets, to.rows(), listed); at < count; at++) {
           Bits.set(found, sourceOf(listed[at]));
         }
         return found;
@@ -322,6 +332,11 @@ public abstract class Transfer {
       }
     }
     return into;
+  }
+
+  /** The strings of the sources. It may be asked only about targets. */
+  public final Texts of(Texts texts) {
+    return new TransferredTexts(this, texts);
   }
 
   public final Numbers of(Numbers numbers) {

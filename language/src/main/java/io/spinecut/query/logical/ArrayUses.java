@@ -43,6 +43,9 @@ public final class ArrayUses {
       Set.of(
           "tail", "subsequence", "reverse", "unordered", "one-or-more", "outermost", "innermost");
 
+  /** A rewrite for a projection puts these around paths, whose very nodes they give. */
+  private static final Set<String> LOCAL_JOINS = Set.of("local join", "local join to one");
+
   /** A child step to some names, from members of some names. */
   public record Descent(Set<String> members, Set<String> names) {
     private Descent or(Descent other) {
@@ -504,6 +507,9 @@ public final class ArrayUses {
       return Origin.ONE;
     }
     Origin first = arguments.getFirst();
+    if (LOCAL_JOINS.contains(call.name())) {
+      return first;
+    }
     if (BY_POSITION.contains(call.name())) {
       count(call.arguments().getFirst(), first);
     }

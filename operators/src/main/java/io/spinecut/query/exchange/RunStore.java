@@ -61,6 +61,10 @@ public final class RunStore implements AutoCloseable {
     int users = 1;
 
     boolean isDropped;
+
+    long diskBytes() {
+      return file == null ? 0 : file.size();
+    }
   }
 
   private final Path folder;
@@ -362,9 +366,17 @@ public final class RunStore implements AutoCloseable {
     });
   }
 
+  /** What all other exchanges hold. Runs on disk count, since they pass through the heap. */
+  public synchronized long bytesBesides(long exchange) {
+    return exchanges.entrySet().stream()
+        .filter(it -> it.getKey() != exchange)
+        .map(Map.Entry::getValue)
+        .mapToLong(it -> it.runBytes + it.mergedBytes + it.diskBytes())
+        .sum();
+  }
+
   public synchronized Usage usage() {
-    long diskBytes =
-        exchanges.values().stream().mapToLong(it -> it.file == null ? 0 : it.file.size()).sum();
+    long diskBytes = exchanges.values().stream().mapToLong(Held::diskBytes).sum();
     return new Usage(exchanges.size(), runBytes + merged.held(), diskBytes, spilledBytes.sum());
   }
 

@@ -11,10 +11,10 @@ import java.util.function.BiFunction;
  * @param checks if any fails the query fails, with the one about the earliest node, or among equals
  *     the first listed
  * @param expanded whether tiles need a row for every attribute and text node
- * @param hopeful whether a check may fail only because the plan hoped for too much, so that the
+ * @param speculative whether a check may fail only because the plan speculated wrongly, so that the
  *     query has to run again with one that doesn't
  */
-public record Output(Result result, List<Check> checks, boolean expanded, boolean hopeful) {
+public record Output(Result result, List<Check> checks, boolean expanded, boolean speculative) {
   /** The operators that the engine reads. */
   public List<Operator<?>> roots() {
     List<Operator<?>> roots = new ArrayList<>();
@@ -46,7 +46,7 @@ public record Output(Result result, List<Check> checks, boolean expanded, boolea
   /** A table with other names for its columns. */
   public Output withColumns(List<String> columns) {
     return result instanceof Table table
-        ? new Output(new Table(columns, table.runs), checks, expanded, hopeful)
+        ? new Output(new Table(columns, table.runs), checks, expanded, speculative)
         : this;
   }
 

@@ -61,10 +61,15 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
     }
 
     public int owner(int part) {
+      return ownerByPart()[part];
+    }
+
+    /** It must not be changed. */
+    public int[] ownerByPart() {
       if (ownerOf.length == 0) {
         findOwners();
       }
-      return ownerOf[part];
+      return ownerOf;
     }
 
     private void findOwners() {

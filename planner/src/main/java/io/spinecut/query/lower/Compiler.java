@@ -7,8 +7,8 @@ import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.ExactChecks;
 import io.spinecut.query.lower.value.Guarding;
-import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.operator.sink.JoinTable;
 import io.spinecut.query.physical.Arguments;
@@ -33,10 +33,10 @@ public final class Compiler {
       AnswerForm form,
       SetPlan sets,
       Guarding guarding,
-      Scrutiny scrutiny,
+      ExactChecks exactChecks,
       Profile profile,
       Arguments arguments) {
-    return compile(plan, form, sets, guarding, scrutiny, profile, arguments).output;
+    return compile(plan, form, sets, guarding, exactChecks, profile, arguments).output;
   }
 
   /**
@@ -49,7 +49,7 @@ public final class Compiler {
             AnswerForm.EITHER,
             SetPlan.BY_KEY,
             Guarding.SHORT_GUARDS,
-            Scrutiny.NONE,
+            ExactChecks.NONE,
             AnyDocument.AT_ALL,
             arguments);
     return lowered.gathersByKey ? lowered.output : null;
@@ -62,7 +62,7 @@ public final class Compiler {
       AnswerForm form,
       SetPlan sets,
       Guarding guarding,
-      Scrutiny scrutiny,
+      ExactChecks exactChecks,
       Profile profile,
       Arguments arguments) {
     try {
@@ -77,7 +77,14 @@ public final class Compiler {
                       profile,
                       (how, expanded) ->
                           new Compilation(
-                              arguments, profile, form, how, guarding, scrutiny, expanded, plan))));
+                              arguments,
+                              profile,
+                              form,
+                              how,
+                              guarding,
+                              exactChecks,
+                              expanded,
+                              plan))));
     } catch (Refusal refusal) {
       throw refusal.at(arguments.pointAt(plan.body().position()));
     }
@@ -115,7 +122,8 @@ public final class Compiler {
           "the query's types didn't show that it needs the expanded view");
     }
     Output output =
-        new Output(result, compilation.checks(), compilation.isExpanded(), compilation.hasHoped());
+        new Output(
+            result, compilation.checks(), compilation.isExpanded(), compilation.hasSpeculated());
     if (compilation.nextTable() > 0) {
       if (!compilation.hasCarefulPairs()) {
         JoinTable.dropUnseenOrders(output);

@@ -353,7 +353,7 @@ final class Flwors {
                     && !outer.owner().variables().containsKey(own.variable()))
             .count();
     if (loops > MOST_INNER_LOOPS
-        && !context.compilation().hopes()
+        && !context.compilation().speculates()
         && context.compilation().guarding() == Guarding.SHORT_GUARDS) {
       return null;
     }
@@ -472,7 +472,7 @@ final class Flwors {
    * the equalities before them, so it waits for a constant that says that one fails at all.
    */
   private void checkAsWritten(Context context, JoinClauses clauses, int checks) {
-    if (!context.compilation().hopes()
+    if (!context.compilation().speculates()
         && clauses.asWritten() instanceof JoinClauses written
         && loops(clauses.left()).isEmpty()) {
       context
@@ -510,7 +510,7 @@ final class Flwors {
     }
     if (owner == null
         && side.order.isEmpty()
-        && KeyLookup.hopedOne(matched.matches()) instanceof Nodes(Route toMatch, _)) {
+        && KeyLookup.assumedOne(matched.matches()) instanceof Nodes(Route toMatch, _)) {
       Mask found = toMatch.exists();
       return nest(joiner.bind(left.where(found), toMatch), rest, result).where(found);
     }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code count}, {@code sum} and {@code avg} over a join, where the result is made of each side's
  * own numbers by {@code +}, {@code -} and {@code *}. That is a sum of products, each of which
- * {@link KeyTotals} can total. The plan {@linkplain Compilation#hopes hopes} that no operand fails.
+ * {@link KeyTotals} can total. The plan {@linkplain Compilation#speculates speculates} that no
+ * operand fails.
  */
 final class JoinTotals {
   /** The most operands. Multiplying out may double the products with every second one. */
@@ -56,7 +57,7 @@ final class JoinTotals {
     if (!List.of("count", "sum", "avg").contains(call.name())
         || call.arguments().size() != 1
         || !context.focus().isSingle()
-        || !context.compilation().hopes()
+        || !context.compilation().speculates()
         || !(call.arguments().getFirst() instanceof Expr.Flwor written)) {
       return null;
     }

@@ -70,7 +70,7 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
       Set<String> uses = JoinClauses.uses(where);
       if (Collections.disjoint(uses, clauses.variables())) {
         Context asked =
-            left.compilation().hopes() ? join.left() : left.liveOnly(matches.route().exists());
+            left.compilation().speculates() ? join.left() : left.liveOnly(matches.route().exists());
         matches = keep(translator.test(asked, where.condition()), matches, Mask.ALL);
       } else if (!usesLeft(uses)) {
         matches = keep(Mask.ALL, matches, translator.test(onMatches(matches), where.condition()));
@@ -87,7 +87,7 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
     take(join, clauses.steps().getFirst());
     int checks = left.compilation().checkCount();
     clauses.steps().stream().skip(1).forEach(step -> take(join, step));
-    if (!left.compilation().hopes()) {
+    if (!left.compilation().speculates()) {
       left.compilation().recheck(checks, this::checkOnlyPaired);
     }
     return join;

@@ -222,7 +222,7 @@ final class Coverage {
       throw Part.badKey();
     }
     if (key.kind() == Key.Kind.WORD) {
-      return storedWord(part, key.expr().position());
+      return storedWord(part, key);
     }
     if (!isOwnValue) {
       return new StoredKey(coverage.withCopies(key.expr()), coverage.used);
@@ -232,13 +232,19 @@ final class Coverage {
     return new StoredKey(Paths.from(own, Paths.steps(key.expr())), coverage.used);
   }
 
-  private static StoredKey storedWord(Part part, int at) {
+  private static StoredKey storedWord(Part part, Key key) {
+    int at = key.expr().position();
     Column word =
         part.columns().stream()
             .filter(it -> it.name().equals(Key.WORD_COLUMN))
             .findFirst()
             .orElse(new Column(Key.WORD_COLUMN, Column.Kind.ATTRIBUTE));
-    Expr text = Paths.call("string", new Expr.ContextItem(at));
+    Expr stored = new Expr.ContextItem(at);
+    // What string gives would equal a JSON timestamp only as text, and not by its instant.
+    Expr text =
+        key.asksForText()
+            ? Paths.call("string", stored)
+            : new Expr.Call(at, "concat", List.of(stored, new Expr.StringLiteral(at, "")));
     return new StoredKey(new Expr.Path(at, word.step(at), text), Set.of(word));
   }
 

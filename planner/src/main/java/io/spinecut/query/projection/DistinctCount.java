@@ -18,16 +18,19 @@ import org.jspecify.annotations.Nullable;
  * that value, has only to count children.
  *
  * @param call the query's
+ * @param hasConditions whether it has any of its own, beside those that choose the group's rows
  * @param ways from the group's own rows on, and then from ever deeper ones
  */
-record DistinctCount(Expr call, List<Way> ways) {
+record DistinctCount(Expr call, boolean hasConditions, List<Way> ways) {
   /**
    * Rows of which each may have just one of the values.
    *
    * @param keys those rows, and their group's key
    * @param value from such a row
+   * @param tested from one of the group's own rows, through the count's conditions on nodes that
+   *     may lead to no such row. Null if it has none
    */
-  record Way(Keys keys, Expr value) {
+  record Way(Keys keys, Expr value, @Nullable Expr tested) {
     /** As a definition has it. */
     Expr sideKey() {
       return Side.keyCounting(keys.key(), value);
@@ -54,12 +57,43 @@ record DistinctCount(Expr call, List<Way> ways) {
         && ofMembers(values, aggregate.values().keySet()) instanceof Expr path
         && Paths.fromRow(path, aggregate.values()) instanceof Expr value
         && Collections.disjoint(Exprs.variables(value), Inlining.boundIn(flwor))
-        && !Exprs.usesPosition(value)) {
-      counts.add(new DistinctCount(expr, ways(flwor, aggregate, Paths.steps(value))));
+        && !Exprs.usesPosition(value)
+        && !picksRow(Paths.steps(value).getFirst())
+        && !(Exprs.contains(value, DistinctCount::isFiltered)
+            && rebindsFilters(flwor, aggregate))) {
+      counts.add(
+          new DistinctCount(
+              expr,
+              Exprs.contains(value, DistinctCount::isFiltered),
+              ways(flwor, aggregate, Paths.steps(value))));
     } else if (!(expr instanceof Expr.Flwor inner
         && inner.clauses().stream().anyMatch(Clause.GroupBy.class::isInstance))) {
       Exprs.operands(expr).forEach(it -> collect(it, flwor, aggregate, counts));
     }
+  }
+
+  /** Whether it is the row with a predicate that may be a position, as a {@code let} can have. */
+  private static boolean picksRow(Expr start) {
+    boolean hasPosition = false;
+    Expr base = start;
+    for (; base instanceof Expr.Filter filter; base = filter.base()) {
+      hasPosition |= !Coverage.isCondition(filter.predicate());
+    }
+    return hasPosition && base instanceof Expr.ContextItem;
+  }
+
+  /**
+   * A count with conditions repeats the rows' filters where it stands, which is after the clauses.
+   */
+  private static boolean rebindsFilters(Expr.Flwor flwor, Aggregate aggregate) {
+    Set<String> bound = Inlining.boundIn(flwor);
+    return aggregate.keys().scan().filters().stream()
+        .anyMatch(it -> !Collections.disjoint(Exprs.variables(it), bound));
+  }
+
+  private static boolean isFiltered(Expr expr) {
+    return expr instanceof Expr.Filter
+        || (expr instanceof Expr.Step step && !step.predicates().isEmpty());
   }
 
   /** Null unless it is a path that takes each member's values by themselves. */
@@ -90,7 +124,7 @@ record DistinctCount(Expr call, List<Way> ways) {
     List<Expr> onward = value.subList(startsAtRow ? 1 : 0, value.size());
     Scan scan = aggregate.keys().scan().filtered(startsAtRow ? conditions : List.of());
     Expr key = aggregate.keys().key();
-    List<Way> ways = new ArrayList<>(List.of(way(scan, key, onward)));
+    List<Way> ways = new ArrayList<>(List.of(way(scan, key, onward, null)));
 
     Expr source = ((Clause.For) flwor.clauses().getFirst()).source();
     int inPath = Relations.scan(source) instanceof Scan own ? own.filters().size() : 0;
@@ -107,23 +141,32 @@ record DistinctCount(Expr call, List<Way> ways) {
           && !Paths.isDoubleSlash(last)
           && fromLastStep(Paths.both(rows, down)) instanceof Scan deeper
           && Paths.startingAt(Reach.back(Paths.bare(rows), down), key) instanceof Expr lifted) {
-        ways.add(way(deeper, lifted, onward.subList(length, onward.size())));
+        List<Expr> above = value.subList(0, value.size() - onward.size() + length - 1);
+        ways.add(way(deeper, lifted, onward.subList(length, onward.size()), toLastFilter(above)));
       }
     }
     return ways;
   }
 
-  private static Way way(Scan scan, Expr key, List<Expr> onward) {
+  private static @Nullable Expr toLastFilter(List<Expr> steps) {
+    int length = steps.size();
+    while (length > 0 && !isFiltered(steps.get(length - 1))) {
+      length--;
+    }
+    return length == 0 ? null : Paths.copy(Paths.joined(steps.subList(0, length)));
+  }
+
+  private static Way way(Scan scan, Expr key, List<Expr> onward, @Nullable Expr tested) {
     Keys values =
         onward.isEmpty()
             ? new Keys(scan, new Expr.ContextItem(key.position()))
             : Relations.keys(scan, onward);
-    return new Way(new Keys(values.scan(), key), values.key());
+    return new Way(new Keys(values.scan(), key), values.key(), tested);
   }
 
   /**
    * A path's conditions as filters on its last step. They then miss the nodes that lead to no row,
-   * so it is left to the group's own rows to meet the errors there.
+   * so it is left to the group's own rows to meet the errors there: see {@link Way#tested}.
    */
   private static @Nullable Scan fromLastStep(List<Expr> steps) {
     List<Expr> bare = Paths.bare(steps);

@@ -9,6 +9,7 @@ import io.spinecut.query.projection.DistinctCount.Way;
 import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.query.projection.Relation.Aggregate;
 import io.spinecut.tree.VersionNames;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -65,7 +66,9 @@ final class Groups {
       return null;
     }
     rewrite.check(aggregate.keys().scan().filters(), part, outer);
+    int countedBefore = counted.size();
     List<Clause> counts = counts(DistinctCount.allIn(flwor, aggregate), part, outer);
+    boolean hasCounts = counted.size() > countedBefore;
     // A group has its rows in document order, and so their members unless rows lie in rows.
     boolean isInOrder = part.side().isFlat() && part.side().counted() == null;
     Shape rows = isInOrder ? rewrite.rowsOf(part).severalInOrder() : rewrite.rowsOf(part);
@@ -82,7 +85,7 @@ final class Groups {
       scope = scope.with(it.getKey(), value.from(rows));
     }
     rewrite.useKey();
-    rewrite.replace(flwor, () -> overGroups(flwor, aggregate, part, counts));
+    rewrite.replace(flwor, () -> overGroups(flwor, aggregate, part, hasCounts, counts));
     Shape items = coverage.flwor(aggregate.rest(), flwor.result(), scope, false);
     if (items.items() == Coverage.Items.VALUES) {
       return items;
@@ -94,26 +97,34 @@ final class Groups {
   }
 
   /**
-   * Binds those that the projection has a level for. Sets of values are far dearer, so with no such
-   * level a projection serves only if it has all columns, and so was asked for by a user.
+   * Replaces those that the projection has a level for, and gives the bindings that this needs.
+   * Sets of values are far dearer, so with no such level a projection serves only if it has all
+   * columns, and so was asked for by a user.
    */
   private List<Clause> counts(List<DistinctCount> all, Part own, Scope scope) {
     List<Clause> lets = new ArrayList<>();
+    boolean hasLevel = false;
     for (DistinctCount count : all) {
-      if (asChildren(count, scope) instanceof Expr children) {
-        int at = count.call().position();
-        String name = "projected count " + lets.size();
-        lets.add(new Clause.Let(at, name, Paths.call("count", children)));
+      if (ofChildren(count, own, scope) instanceof Expr number) {
+        hasLevel = true;
         counted.add(count.call());
-        rewrite.replace(count.call(), () -> new Expr.Variable(at, name));
+        if (count.hasConditions()) {
+          // It stays in place, so that they meet no rows of the groups that the query drops.
+          rewrite.replace(count.call(), () -> number);
+        } else {
+          int at = count.call().position();
+          String name = "projected count " + lets.size();
+          lets.add(new Clause.Let(at, name, number));
+          rewrite.replace(count.call(), () -> new Expr.Variable(at, name));
+        }
       }
     }
     Coverage.require(
-        all.isEmpty() || !lets.isEmpty() || (own.side().isWide() && own.mostRows() <= MOST_IN_SET));
+        all.isEmpty() || hasLevel || (own.side().isWide() && own.mostRows() <= MOST_IN_SET));
     return lets;
   }
 
-  private @Nullable Expr asChildren(DistinctCount count, Scope scope) {
+  private @Nullable Expr ofChildren(DistinctCount count, Part own, Scope scope) {
     for (Way way : count.ways()) {
       for (Part part : projection.parts()) {
         Side side = part.side();
@@ -123,11 +134,28 @@ final class Groups {
             && key.is(way.value())) {
           List<Expr> filters = way.keys().scan().filters();
           rewrite.check(filters, part, scope);
-          return from(GROUP, Paths.both(routes.toPart(part), routes.toValues(part, filters)));
+          Expr children =
+              from(GROUP, Paths.both(routes.toPart(part), routes.toValues(part, filters)));
+          Expr number = Paths.call("count", children);
+          return way.tested() instanceof Expr path
+              ? afterTesting(path, own, scope, number)
+              : number;
         }
       }
     }
     return null;
+  }
+
+  /** The same number, for which a path from the group's own rows has to be evaluated. */
+  private Expr afterTesting(Expr path, Part own, Scope scope, Expr number) {
+    int at = number.position();
+    var _ = coverage.of(path, scope.at(rewrite.rowsOf(own)));
+    Expr passing = new Expr.SimpleMap(at, new Expr.Variable(at, ROWS), path);
+    return new Expr.If(
+        at,
+        ProjectionRewrite.evaluating(passing),
+        number,
+        new Expr.NumberLiteral(at, BigDecimal.ZERO));
   }
 
   private Expr from(String variable, List<Expr> steps) {
@@ -135,14 +163,15 @@ final class Groups {
     return steps.isEmpty() ? start : Paths.from(start, steps);
   }
 
-  private Expr overGroups(Expr.Flwor flwor, Aggregate aggregate, Part part, List<Clause> counts) {
+  private Expr overGroups(
+      Expr.Flwor flwor, Aggregate aggregate, Part part, boolean hasCounts, List<Clause> counts) {
     int at = flwor.position();
     Expr rows = new Expr.Variable(at, ROWS);
     List<Expr> filters = aggregate.keys().scan().filters();
     List<Clause> clauses = new ArrayList<>();
     List<Expr> groups = Paths.steps(rewrite.groups());
     List<Expr> toPart = routes.toPart(part);
-    if (counts.isEmpty()) {
+    if (!hasCounts) {
       clauses.add(new Clause.For(at, PART, null, Paths.joined(Paths.both(groups, toPart))));
     } else {
       clauses.add(new Clause.For(at, GROUP, null, Paths.joined(Paths.filtered(groups, toPart))));

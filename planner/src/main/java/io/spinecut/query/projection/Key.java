@@ -3,6 +3,8 @@ package io.spinecut.query.projection;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +88,66 @@ public final class Key {
     };
   }
 
+  /** Whether it is {@code string} that gives its words. */
+  boolean asksForText() {
+    return asksForText(values(), false);
+  }
+
+  private static boolean asksForText(Expr words, boolean ofContextItem) {
+    return switch (words) {
+      case Expr.ContextItem _ -> ofContextItem;
+      case Expr.Path path -> asksForText(path.right(), false);
+      case Expr.Filter filter -> asksForText(filter.base(), ofContextItem);
+      case Expr.SimpleMap(_, Expr left, Expr right) ->
+          asksForText(right, asksForText(left, ofContextItem));
+      case Expr.Call(_, String name, List<Expr> arguments) ->
+          name.equals("string")
+              || (name.equals("xs:string") && asksForText(arguments.getFirst(), ofContextItem));
+      default -> false;
+    };
+  }
+
+  /**
+   * Whether it has a use of nodes' strings that is refused or not by all the values that reach it.
+   * In a build those are of all rows, and in a query only of those that pass its conditions.
+   */
+  static boolean judgesStrings(Expr key) {
+    List<Expr> operands = Exprs.operands(key);
+    if ((key instanceof Expr.Filter || key instanceof Expr.SimpleMap)
+        && givesWords(operands.getFirst())) {
+      // No node is in reach from a word.
+      return judgesStrings(operands.getFirst());
+    }
+    boolean judges =
+        switch (key) {
+          case Expr.Comparison test ->
+              !operands.stream().allMatch(Key::isComputed)
+                  && operands.stream().noneMatch(it -> isNumber(it) || isWordIn(test, it));
+          case Expr.Call call -> call.name().matches("min|max|sort|distinct-values");
+          default -> false;
+        };
+    return judges || operands.stream().anyMatch(Key::judgesStrings);
+  }
+
+  private static boolean isNumber(Expr expr) {
+    return expr instanceof Expr.NumberLiteral
+        || expr instanceof Expr.Arithmetic
+        || expr instanceof Expr.Negation
+        || (expr instanceof Expr.Call call && NUMBER_FUNCTIONS.contains(call.name()));
+  }
+
+  private static boolean isComputed(Expr expr) {
+    return expr instanceof Expr.StringLiteral
+        || (expr instanceof Expr.Call call && STRING_FUNCTIONS.contains(call.name()));
+  }
+
+  /** Whether an equality's operand is a literal that can be no number or date. */
+  private static boolean isWordIn(Expr.Comparison test, Expr operand) {
+    return (test.relation() == Expr.Relation.EQUAL || test.relation() == Expr.Relation.NOT_EQUAL)
+        && operand instanceof Expr.StringLiteral(_, String text)
+        && text.chars().noneMatch(Character::isDigit);
+  }
+
   /** What gives its value from a row, or all its values. */
   Expr values() {
     return kind == Kind.WORD ? requireNonNull(wordsIn(expr)) : expr;
@@ -110,8 +172,8 @@ public final class Key {
     return Spelling.of(values());
   }
 
-  /** Whether a query's expression, which starts at a row, is this. */
+  /** Whether a query's expression, which starts at a row, can be read as this. */
   boolean is(Expr other) {
-    return Paths.areSame(Paths.normalized(other), expr);
+    return Paths.areSame(Paths.normalized(other), expr) && !judgesStrings(expr);
   }
 }

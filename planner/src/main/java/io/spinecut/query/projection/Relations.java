@@ -281,7 +281,10 @@ final class Relations {
         : null;
   }
 
-  /** Whether a value from a row is the row itself, or steps to its members or attributes. */
+  /**
+   * Whether a value from a row is the row itself, or steps to its members or attributes. Such a
+   * step does fail on some documents, which {@link MovedPaths} leaves to the source.
+   */
   static boolean cannotFail(Expr value) {
     return value instanceof Expr.ContextItem
         || (value instanceof Expr.Path(_, Expr left, Expr right)

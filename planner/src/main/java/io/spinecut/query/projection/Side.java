@@ -255,9 +255,9 @@ public final class Side {
         : Ancestry.of(Paths.steps(path)) instanceof Ancestry other && ancestry.includes(other);
   }
 
-  /** Whether a query's expression, which starts at a row, is the key. */
+  /** Whether a query's expression, which starts at a row, can be read as the key. */
   boolean hasKey(Expr expr) {
-    return Paths.areSame(Paths.normalized(expr), key());
+    return Paths.areSame(Paths.normalized(expr), key()) && !Key.judgesStrings(expr);
   }
 
   /** The same for all spellings that differ only in spaces, brackets and abbreviations. */

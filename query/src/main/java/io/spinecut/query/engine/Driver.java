@@ -130,19 +130,19 @@ public final class Driver implements AutoCloseable {
     stopIfFewDepthsAreShown();
     for (int index = 0; index < plan.passes().size(); index++) {
       Pass pass = plan.passes().get(index);
-      Errands errands = new Errands(plan, index, layout, this::isNever, ranges::get, pruning);
-      List<Superstep.Task> tasks = tasks(pass, errands);
+      WorkMasks masks = new WorkMasks(plan, index, layout, this::isNever, ranges::get, pruning);
+      List<Superstep.Task> tasks = tasks(pass, masks);
       if (trace != null) {
         trace.expectPass(
             index, tasks.size(), pruning.hasRuledOutSome() && tasks.size() < layout.chunkCount());
       }
-      Solving solving = new Solving(pass, errands::concern, tasks);
+      Solving solving = new Solving(pass, masks::concern, tasks);
       if (tasks.isEmpty()) {
         solving.finish();
       } else if (kept != null && ReusedPass.suits(graph, pass)) {
-        sendMissing(kept, index, errands, tasks, solving);
+        sendMissing(kept, index, masks, tasks, solving);
       } else {
-        send(index, errands, tasks, solving);
+        send(index, masks, tasks, solving);
       }
       if (plan.early() instanceof EarlyPage early
           && early.pass() == index
@@ -163,11 +163,11 @@ public final class Driver implements AutoCloseable {
     }
   }
 
-  private void send(int index, Errands errands, List<Superstep.Task> tasks, Solving solving) {
+  private void send(int index, WorkMasks masks, List<Superstep.Task> tasks, Solving solving) {
     SettledGroups groups =
         settles ? SettledGroups.of(plan, solving.pass, layout, results, executor) : null;
     Settling settling = groups == null ? null : groups.firstSettling();
-    SentPass sent = new SentPass(plan, index, errands, tasks, exchange, results, settling);
+    SentPass sent = new SentPass(plan, index, masks, tasks, exchange, results, settling);
     Claims claims = settling == null ? null : settling.newClaims(graph);
     solving.stage = sent.hasReceipts() ? sent : null;
     solving.claims = claims;
@@ -183,7 +183,7 @@ public final class Driver implements AutoCloseable {
         (again, chunks, into) -> {
           List<Superstep.Task> some = tasks.stream().filter(it -> chunks.test(it.chunk())).toList();
           if (!some.isEmpty()) {
-            repeat(new SentPass(plan, index, errands, some, exchange, results, again), into);
+            repeat(new SentPass(plan, index, masks, some, exchange, results, again), into);
           }
         };
     if (groups != null && groups.accept(requireNonNull(claims), repeat)) {
@@ -208,16 +208,16 @@ public final class Driver implements AutoCloseable {
   private void sendMissing(
       KeptOutputs outputs,
       int index,
-      Errands errands,
+      WorkMasks masks,
       List<Superstep.Task> tasks,
       Solving solving) {
     Pass pass = solving.pass;
-    var keys = new TaskKeys(plan, pass, layout, errands, boundaries::get);
+    var keys = new TaskKeys(plan, pass, layout, masks, boundaries::get);
     ReusedPass reused =
         new ReusedPass(outputs, tasks, keys.of(tasks, outputs, question, results::get));
     List<Superstep.Task> missing = reused.replay(solving::acceptKept);
     if (!missing.isEmpty()) {
-      new SentPass(plan, index, errands, missing, exchange, results, null)
+      new SentPass(plan, index, masks, missing, exchange, results, null)
           .send(executor, /* mergeable= */ false, reused.keeping(solving));
     }
     solving.finish();
@@ -304,16 +304,16 @@ public final class Driver implements AutoCloseable {
     return constants.isNever(graph.sink(sink));
   }
 
-  private List<Superstep.Task> tasks(Pass pass, Errands errands) {
+  private List<Superstep.Task> tasks(Pass pass, WorkMasks masks) {
     int[] sent = IntStream.of(pass.known()).filter(id -> !plan.shortcuts().covers(id)).toArray();
-    if (sent.length == 0 && errands.areAlike()) {
+    if (sent.length == 0 && masks.areAlike()) {
       return places.plainTasks();
     }
     var solved = IntStream.of(sent).mapToObj(id -> requireNonNull(boundaries.get(id))).toList();
     return places.tasks(
-        errands::concern,
+        masks::concern,
         (piece, out) -> {
-          errands.write(piece, out);
+          masks.write(piece, out);
           for (int at = 0; at < sent.length; at++) {
             Messages.writeBoundary(graph.scan(sent[at]), solved.get(at).get(piece), out);
           }

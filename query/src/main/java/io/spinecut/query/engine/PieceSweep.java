@@ -82,7 +82,7 @@ final class PieceSweep {
       Pass pass,
       Piece piece,
       Origin origin,
-      byte[] errands,
+      byte[] masks,
       TileFrame frame,
       Map<Integer, Summaries> kept,
       Footprint footprint) {
@@ -94,7 +94,7 @@ final class PieceSweep {
     this.origins = Solver.origins(skeleton, origin);
     this.rim = graph.relevance().classesOf(piece.rim(), plan.shortcuts().spines());
     this.frame = frame;
-    this.work = new TileWork(graph, pass, skeleton, origins, errands);
+    this.work = new TileWork(graph, pass, skeleton, origins, masks);
     this.kept = kept;
     this.footprint = footprint;
     this.worlds = new int[skeleton.size() + 1];

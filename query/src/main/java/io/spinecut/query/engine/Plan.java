@@ -283,8 +283,8 @@ public final class Plan {
   }
 
   /** Whether an error may be none in a plan that gathers by key. */
-  public boolean isHopeful() {
-    return output.hopeful();
+  public boolean isSpeculative() {
+    return output.speculative();
   }
 
   /** Whether some join lists its pairs. */

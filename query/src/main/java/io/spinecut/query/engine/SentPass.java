@@ -20,7 +20,7 @@ final class SentPass implements Lots.Stage {
   private final Graph graph;
   private final Pass pass;
   private final int index;
-  private final boolean hasSameErrands;
+  private final boolean hasSameWorkMasks;
   private final List<Superstep.Task> tasks;
   private final Exchange exchange;
   private final Results results;
@@ -32,7 +32,7 @@ final class SentPass implements Lots.Stage {
   SentPass(
       Plan plan,
       int index,
-      Errands errands,
+      WorkMasks masks,
       List<Superstep.Task> tasks,
       Exchange exchange,
       Results results,
@@ -41,7 +41,7 @@ final class SentPass implements Lots.Stage {
     this.settling = settling;
     this.pass = plan.passes().get(index);
     this.index = index;
-    this.hasSameErrands = errands.areAlike();
+    this.hasSameWorkMasks = masks.areAlike();
     this.tasks = tasks;
     this.exchange = exchange;
     this.results = results;
@@ -123,7 +123,7 @@ final class SentPass implements Lots.Stage {
   private byte[] shared(boolean again) {
     return exchange.shared(out -> {
       Wire.writeLong(out, index);
-      out.writeBoolean(hasSameErrands);
+      out.writeBoolean(hasSameWorkMasks);
       Ticket.write(hasReceipts() ? exchange.ticket(again) : null, out);
       Settling.write(settling, graph, out);
       cutoffs.write(graph, out);

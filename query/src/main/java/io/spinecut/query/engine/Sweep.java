@@ -65,7 +65,7 @@ public final class Sweep {
   private final Footprint footprint = new Footprint();
 
   /** Null if each piece comes with its own. */
-  private final byte @Nullable [] sameErrands;
+  private final byte @Nullable [] sameWorkMasks;
 
   private final @Nullable Settling settling;
   private final Cutoffs cutoffs;
@@ -73,13 +73,19 @@ public final class Sweep {
   /** Null unless some of the results stay on other workers. */
   private final @Nullable Asking asking;
 
+  /** Reads the same bytes as the constructor, but only as far as the ticket. */
+  public static @Nullable Ticket readTicket(DataInput shared) throws IOException {
+    var _ = shared.readBoolean();
+    return Ticket.read(shared);
+  }
+
   /** Reads what follows the recipe and the pass's number in a superstep's shared bytes. */
   public Sweep(Plan plan, int pass, @Nullable Site site, DataInput shared) throws IOException {
     this.plan = plan;
     this.graph = plan.graph();
     this.index = pass;
     this.pass = plan.passes().get(pass);
-    this.sameErrands = shared.readBoolean() ? Errands.whole(this.pass) : null;
+    this.sameWorkMasks = shared.readBoolean() ? WorkMasks.whole(this.pass) : null;
     Ticket ticket = Ticket.read(shared);
     this.outboxes = new Outboxes(ticket, site);
     this.settling = Settling.read(graph, shared);
@@ -215,7 +221,7 @@ public final class Sweep {
             pass,
             chunk.piece(slot),
             origin,
-            readErrands(in),
+            readWorkMasks(in),
             frame,
             isOnly() || isRepeat() ? new HashMap<>() : kept.of(slot, origin),
             footprint);
@@ -246,15 +252,13 @@ public final class Sweep {
     return settling == null ? new Claims(graph, List.of(), 0) : settling.newClaims(graph);
   }
 
-  private byte[] readErrands(DataInput in) throws IOException {
-    byte[] errands = sameErrands != null ? sameErrands : Errands.read(pass, in);
+  private byte[] readWorkMasks(DataInput in) throws IOException {
+    byte[] masks = sameWorkMasks != null ? sameWorkMasks : WorkMasks.read(pass, in);
     if (early() instanceof EarlyPage early) {
-      errands = errands.clone();
-      errands[Arrays.binarySearch(pass.targets(), early.sink())] = 0;
+      masks = masks.clone();
+      masks[Arrays.binarySearch(pass.targets(), early.sink())] = 0;
     }
-    return settling != null && isRepeat()
-        ? Errands.only(settling.source(), pass, errands)
-        : errands;
+    return settling != null && isRepeat() ? WorkMasks.only(settling.source(), pass, masks) : masks;
   }
 
   /**

@@ -25,7 +25,7 @@ final class TaskKeys {
   private final Pass pass;
   private final Layout layout;
   private final Places places;
-  private final Errands errands;
+  private final WorkMasks masks;
   private final IntFunction<@Nullable List<Boundary<Object>>> solved;
   private final boolean usesPositions;
 
@@ -35,14 +35,14 @@ final class TaskKeys {
       Plan plan,
       Pass pass,
       Layout layout,
-      Errands errands,
+      WorkMasks masks,
       IntFunction<@Nullable List<Boundary<Object>>> solved) {
     this.plan = plan;
     this.graph = plan.graph();
     this.pass = pass;
     this.layout = layout;
     this.places = Places.of(layout);
-    this.errands = errands;
+    this.masks = masks;
     this.solved = solved;
     onlyCollects = pass.collected().length == pass.targets().length;
     // A check names a node only if it fails, and then nothing is kept.
@@ -78,15 +78,15 @@ final class TaskKeys {
   private void write(int chunk, DataOutput out) throws IOException {
     for (int place = places.first(chunk); place < places.first(chunk + 1); place++) {
       int piece = places.piece(place);
-      if (errands.concern(piece)) {
+      if (masks.concern(piece)) {
         Wire.writeLong(out, layout.slotOf(piece));
         Wire.writeLong(out, places.depth(piece));
         if (usesPositions) {
           Messages.writeOrigin(places.origin(piece), out);
         }
-        // A sink that has no errand on a piece has nothing there either.
+        // A sink that has no work on a piece has nothing there either.
         for (int at = 0; !onlyCollects && at < pass.targets().length; at++) {
-          out.writeByte(errands.of(piece, at));
+          out.writeByte(masks.of(piece, at));
         }
         writeBoundaries(piece, out);
       }

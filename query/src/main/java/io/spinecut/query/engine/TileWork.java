@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tiles of one piece on which a pass collects each sink and summarizes each scan, given the
- * piece's {@link Errands}. A tile is summarized only if the piece's summary needs it, or a tile
+ * piece's {@link WorkMasks}. A tile is summarized only if the piece's summary needs it, or a tile
  * that has work sees it.
  */
 final class TileWork {
@@ -23,27 +23,27 @@ final class TileWork {
   private final Pass pass;
   private final Skeleton skeleton;
   private final Demand demand;
-  private final byte[] errands;
+  private final byte[] masks;
   private final @Nullable BitSet[] tiles;
 
   /** By scan: how many marks of the {@link RankRange} that it serves precede the hole. */
   private long @Nullable [] beforeHole;
 
-  /** {@code errands} has one for each of the pass's targets. */
-  TileWork(Graph graph, Pass pass, Skeleton skeleton, Origin[] origins, byte[] errands) {
+  /** {@code masks} has one for each of the pass's targets. */
+  TileWork(Graph graph, Pass pass, Skeleton skeleton, Origin[] origins, byte[] masks) {
     this.graph = graph;
     this.pass = pass;
     this.skeleton = skeleton;
-    this.errands = errands;
+    this.masks = masks;
     this.tiles = new BitSet[graph.size()];
     long greatest = 0;
     for (Origin origin : origins) {
       greatest = Math.max(greatest, origin.depth());
     }
     this.demand = new Demand(graph, skeleton, part -> origins[part].depth(), greatest);
-    for (int at = 0; at < errands.length; at++) {
+    for (int at = 0; at < masks.length; at++) {
       int id = pass.targets()[at];
-      if (graph.isSink(id) && errands[at] != 0) {
+      if (graph.isSink(id) && masks[at] != 0) {
         tiles[id] = demand.shallowEnoughFor(id);
       }
     }
@@ -125,7 +125,7 @@ final class TileWork {
     demand.spread((id, wanting) -> {
       int at = Arrays.binarySearch(pass.targets(), id);
       if (at >= 0) {
-        tiles[id] = seen(id, wanting, errands[at]);
+        tiles[id] = seen(id, wanting, masks[at]);
       } else if (summarized.apply(id) instanceof BitSet had) {
         BitSet missing = seen(id, wanting, 0);
         missing.andNot(had);
@@ -136,14 +136,14 @@ final class TileWork {
   }
 
   /** As a new set. */
-  private BitSet seen(int id, BitSet wanting, int errand) {
+  private BitSet seen(int id, BitSet wanting, int mask) {
     Homomorphism<Object, ?> scan = graph.scan(id);
     BitSet seeing = wanting;
-    if ((errand & Errands.INWARD) != 0 && skeleton.hole() >= 0 && scan.looksOutside()) {
+    if ((mask & WorkMasks.INWARD) != 0 && skeleton.hole() >= 0 && scan.looksOutside()) {
       seeing = (BitSet) wanting.clone();
       seeing.set(skeleton.hole());
     }
-    boolean fromAround = (errand & Errands.OUTWARD) != 0 && scan.looksInside();
+    boolean fromAround = (mask & WorkMasks.OUTWARD) != 0 && scan.looksInside();
     BitSet parts = Seen.by(skeleton, scan, seeing, fromAround).parts();
     parts.and(
         scan.isBlankWithoutInput()
@@ -165,8 +165,8 @@ final class TileWork {
           && id != scan
           && isAboveHole(part)
           && passesEnd(id, graph.range(served), summary)) {
-        int errand = errands[Arrays.binarySearch(pass.targets(), id)];
-        tiles[id] = seen(id, Demand.NONE, errand & Errands.OUTWARD);
+        int mask = masks[Arrays.binarySearch(pass.targets(), id)];
+        tiles[id] = seen(id, Demand.NONE, mask & WorkMasks.OUTWARD);
       }
     }
   }

@@ -9,8 +9,8 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.lower.value.ExactChecks;
 import io.spinecut.query.lower.value.Guarding;
-import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Boundary;
@@ -134,7 +134,7 @@ class HomomorphismLawsTest {
                 AnswerForm.EITHER,
                 SetPlan.IN_PLACE,
                 Guarding.EXACT,
-                Scrutiny.NONE,
+                ExactChecks.NONE,
                 profile,
                 Arguments.NONE),
             WantedRows.FIRST);

@@ -10,8 +10,8 @@ import io.spinecut.query.lower.path.Reach;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Compilation;
+import io.spinecut.query.lower.value.ExactChecks;
 import io.spinecut.query.lower.value.Guarding;
-import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Nodes;
@@ -102,7 +102,7 @@ class PlanLimitsTest {
                   AnswerForm.EITHER,
                   SetPlan.IN_PLACE,
                   Guarding.EXACT,
-                  Scrutiny.NONE,
+                  ExactChecks.NONE,
                   false,
                   Parser.parse("1"));
           IntStream.range(0, count).forEach(_ -> compilation.spend());

@@ -107,7 +107,7 @@ class ManyWorkersTest {
   /** Neither set can be sent, and half of the references to the second fail. */
   @ParameterizedTest
   @CsvSource({"256, 30", "30, 256"})
-  void aFilterAndItsImpostorsStandInForALargeSet(int askers, int members) {
+  void aFilterAndItsFalsePositivesStandInForALargeSet(int askers, int members) {
     String query = "count(/r/x[@k < %d][%s(@ref = /r/x[@k < %d]/@id)])";
     int[] asking = IntStream.range(0, ROWS).filter(at -> at % FEW < askers).toArray();
     int found =

@@ -18,6 +18,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,14 +70,25 @@ class ExamplesTest {
   @ValueSource(
       strings = {
         "reference/queries.md",
+        "reference/values.md",
+        "reference/functions.md",
+        "reference/limits.md",
         "guide/cookbook.md",
         "reference/departures.md",
         "reference/windows.md",
         "reference/dates.md"
       })
   void theDocsAreRight(String page) throws IOException {
-    List<MatchResult> blocks =
-        BLOCK.matcher(Files.readString(DOCS.resolve(page))).results().toList();
+    checkBlocks(DOCS.resolve(page));
+  }
+
+  @Test
+  void moreCasesOnTheDocsDocumentsHaveTheirAnswers() throws IOException {
+    checkBlocks(CASES.resolveSibling("more-examples.md"));
+  }
+
+  private static void checkBlocks(Path page) throws IOException {
+    List<MatchResult> blocks = BLOCK.matcher(Files.readString(page)).results().toList();
     assertThat(blocks).isNotEmpty();
     for (MatchResult block : blocks) {
       check(block.group(2), DOCS.resolve("examples"), List.of(block.group(1).split(",", -1)));

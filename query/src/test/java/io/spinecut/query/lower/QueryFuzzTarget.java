@@ -10,7 +10,7 @@ import io.spinecut.tree.error.SpinecutException;
 
 /**
  * A Jazzer target: any text is answered or refused, and nothing else is thrown.
- * docs/reference/queries.md says how to run it.
+ * docs/internals/extending.md says how to run it.
  */
 public final class QueryFuzzTarget {
   private static final LocalDocument DOCUMENT =

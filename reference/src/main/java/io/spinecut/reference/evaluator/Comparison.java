@@ -5,7 +5,7 @@ import io.spinecut.reference.evaluator.Values.Special;
 import io.spinecut.tree.JsonType;
 import java.util.Optional;
 
-/** One relation between two atoms, by the table in docs/reference/queries.md. */
+/** One relation between two atoms, by the table in docs/reference/values.md. */
 record Comparison(Relation relation) {
   boolean holds(Object left, Object right) {
     if (left instanceof Untyped first) {

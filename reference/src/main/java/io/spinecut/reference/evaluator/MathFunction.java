@@ -7,7 +7,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 
-/** Roots, logarithms and powers, to the digits that docs/reference/queries.md states. */
+/** Roots, logarithms and powers, to the digits that docs/reference/functions.md states. */
 final class MathFunction {
   private static final MathContext WORKING_DIGITS = new MathContext(70);
 

@@ -26,7 +26,9 @@ class FoldExamplesTest {
 
   static List<String> examples() throws IOException {
     return Pattern.compile("```xquery\n(.*?)```", Pattern.DOTALL)
-        .matcher(Files.readString(Path.of("../docs/reference/folds.md")))
+        .matcher(
+            Files.readString(Path.of("../docs/reference/folds.md"))
+                + Files.readString(Path.of("src/test/resources/more-folds.md")))
         .results()
         .map(match -> match.group(1))
         .toList();

@@ -1,7 +1,9 @@
 package io.spinecut.reference.differential;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,20 +29,46 @@ final class KeyedRecords {
           List.of("7", "\"7\"", "\"a\""),
           List.of("\"2024-01-01T10:00:00Z\"", "\"2024-01-01T11:00:00+01:00\"", "\"a\""));
 
+  /** What an irregular document has in a few of its records. */
+  private enum Quirk {
+    ARRAY_FOR_OBJECT,
+    OBJECT_FOR_ARRAY,
+    ARRAY_FOR_ITEM,
+    WORDS_AMONG_NUMERALS,
+    WORD_FOR_NUMBER
+  }
+
   private final RandomGenerator random;
   private final boolean isXml;
   private final boolean isNested;
   private final boolean isOdd;
+  private final boolean isIrregular;
+
+  /** Few, so that some queries get past them. */
+  private final Set<Quirk> quirks = EnumSet.noneOf(Quirk.class);
+
   private final List<String> keys;
   private final String idForm;
   private int ids;
 
   KeyedRecords(RandomGenerator random, boolean isXml) {
+    this(random, isXml, false);
+  }
+
+  /**
+   * @param isIrregular whether it is a short one with {@link Quirk}s, empty lists, and the members
+   *     of {@code keyed-irregular.grammar}
+   */
+  KeyedRecords(RandomGenerator random, boolean isXml, boolean isIrregular) {
+    this.isIrregular = isIrregular;
     this.random = random;
     this.isXml = isXml;
     isNested = random.nextBoolean();
     isOdd = random.nextInt(3) == 0;
     keys = KEYS.get(random.nextInt(KEYS.size()));
+    for (int left = isIrregular ? 2 : 0; left > 0; left--) {
+      quirks.add(Quirk.values()[random.nextInt(Quirk.values().length)]);
+    }
     idForm = pick(List.of("%d", "\"%d\"", "\"k%d\"", "\"2024-01-%02d\""));
   }
 
@@ -57,7 +85,7 @@ final class KeyedRecords {
   }
 
   String text() {
-    String records = records(5 + random.nextInt(40), 0);
+    String records = records(5 + random.nextInt(isIrregular ? 5 : 40), 0);
     ids = 0;
     String more = records(1 + random.nextInt(8), DEEPEST);
     return isXml
@@ -82,12 +110,20 @@ final class KeyedRecords {
     add(members, "pk", id(++ids));
     add(members, "fk", id(1 + random.nextInt(12)));
     add(members, "ref", pick(keys));
-    add(members, "n", isOdd && rarely() ? "\"n/a\"" : pick(List.of("0", "1", "2.50", "5", "null")));
+    add(
+        members,
+        "n",
+        (isOdd && rarely()) || has(Quirk.WORD_FOR_NUMBER)
+            ? "\"n/a\""
+            : pick(List.of("0", "1", "2.50", "5", "null")));
     add(members, "t", isOdd && rarely() ? "\"2024-01-01T11:00:00+01:00\"" : pick(TIMES));
     add(members, "ok", pick(List.of("true", isOdd ? "false" : "true")));
     add(members, "app_version", pick(List.of("\"3.10\"", "\"3.9\"")));
     add(members, "twice", "1");
     add(members, "twice", "4");
+    if (isIrregular) {
+      addStrings(members);
+    }
     members.add(tags());
     members.add(lines());
     if (!rarely()) {
@@ -102,6 +138,21 @@ final class KeyedRecords {
     return "{" + String.join(",", members) + "}";
   }
 
+  /** Quoted numbers, and a spelling of one of the {@link #TIMES}. */
+  private void addStrings(List<String> members) {
+    List<String> strings =
+        has(Quirk.WORDS_AMONG_NUMERALS)
+            ? List.of("\"w\"", "\"z\"")
+            : List.of("\"8\"", "\"9\"", "\"10\"");
+    add(members, "a", pick(strings));
+    add(members, "b", pick(strings));
+    add(members, "at", pick(List.of("\"2024-01-01T10:00:00.000Z\"", "\"2024-01-02T10:00:00Z\"")));
+  }
+
+  private boolean has(Quirk quirk) {
+    return quirks.contains(quirk) && rarely();
+  }
+
   private String id(int number) {
     if (isOdd && random.nextInt(20) == 0) {
       return pick(List.of("1.0", "\"1\"", "\"\"", "\" \"", "\"k1\""));
@@ -114,21 +165,31 @@ final class KeyedRecords {
     for (int left = random.nextInt(3); left > 0; left--) {
       List<String> members = new ArrayList<>();
       add(members, "sku", pick(keys));
-      add(members, "n", pick(List.of("0", "2", "7")));
+      add(members, "n", has(Quirk.WORD_FOR_NUMBER) ? "\"n/a\"" : pick(List.of("0", "2", "7")));
+      if (isIrregular) {
+        addStrings(members);
+        members.add(tags());
+      }
       add(members, "fk", id(1 + random.nextInt(12)));
       lines.add(
           isXml
               ? "<line>" + String.join("", members) + "</line>"
-              : "{" + String.join(",", members) + "}");
+              : (has(Quirk.ARRAY_FOR_ITEM) ? "[{%s}]" : "{%s}")
+                  .formatted(String.join(",", members)));
+    }
+    if (!isXml && lines.size() == 1 && quirks.contains(Quirk.OBJECT_FOR_ARRAY) && rarely()) {
+      return "\"lines\":" + lines.getFirst();
     }
     return isXml ? String.join("", lines) : "\"lines\":[" + String.join(",", lines) + "]";
   }
 
   private String tags() {
-    List<String> tags = List.of("p", "q", "r").subList(random.nextInt(3), 3);
+    List<String> tags = List.of("p", "q", "r").subList(random.nextInt(isIrregular ? 4 : 3), 3);
     return isXml
         ? tags.stream().map(it -> "<tags>" + it + "</tags>").collect(Collectors.joining())
-        : tags.stream().collect(Collectors.joining("\",\"", "\"tags\":[\"", "\"]"));
+        : tags.stream()
+            .map(it -> '"' + it + '"')
+            .collect(Collectors.joining(",", "\"tags\":[", "]"));
   }
 
   private String wideMember() {
@@ -138,7 +199,8 @@ final class KeyedRecords {
     add(members, "z", pick(List.of("1", "3")));
     return isXml
         ? "<o>" + String.join("", members) + "</o>"
-        : "\"o\":{" + String.join(",", members) + "}";
+        : (has(Quirk.ARRAY_FOR_OBJECT) ? "\"o\":[{%s}]" : "\"o\":{%s}")
+            .formatted(String.join(",", members));
   }
 
   /** Now and then it leaves the member out. */

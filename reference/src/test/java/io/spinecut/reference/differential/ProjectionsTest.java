@@ -1,34 +1,30 @@
 package io.spinecut.reference.differential;
 
+import static io.spinecut.reference.differential.ProjectionTrials.attempt;
+import static io.spinecut.reference.differential.ProjectionTrials.build;
+import static io.spinecut.reference.differential.ProjectionTrials.checkWanted;
+import static io.spinecut.reference.differential.ProjectionTrials.cut;
+import static io.spinecut.reference.differential.ProjectionTrials.grammar;
+import static io.spinecut.reference.differential.ProjectionTrials.isServed;
+import static io.spinecut.reference.differential.ProjectionTrials.isServedByAWish;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.query.ProjectedQuery;
 import io.spinecut.query.Query;
-import io.spinecut.query.materialize.GroupSizes;
-import io.spinecut.query.materialize.ProjectionPlan;
-import io.spinecut.query.materialize.ProjectionText;
 import io.spinecut.query.model.Page;
-import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.query.projection.Column;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection;
+import io.spinecut.reference.differential.ProjectionTrials.Built;
 import io.spinecut.reference.grammar.Grammar;
-import io.spinecut.results.store.KeyRange;
-import io.spinecut.results.store.Run;
-import io.spinecut.results.store.RunShelf;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.tree.error.SpinecutException;
-import java.io.ByteArrayOutputStream;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,8 +48,6 @@ class ProjectionsTest {
           List.of("number(n)", "number($r/n)"),
           List.of("substring(t, 1, 10)", "substring($r/t, 1, 10)"),
           List.of("concat(U, o/c)", "concat($r/U, $r/o/c)"));
-
-  private record Built(Projection projection, Cut cut, String text) {}
 
   @Test
   void randomQueriesGetTheSameAnswersFromEither() {
@@ -81,38 +75,10 @@ class ProjectionsTest {
     Grammar grammar = grammar(records, isXml, key);
     for (int left = Cases.QUERIES; left > 0; left--) {
       String query = grammar.derive("query", 2, random).toString();
-      if (isServed(query, source, built, "seed %d: %s%n%s".formatted(seed, query, built.text))) {
+      if (isServed(query, source, built, "seed %d: %s%n%s".formatted(seed, query, built.text()))) {
         served.incrementAndGet();
       }
     }
-  }
-
-  private static Grammar grammar(KeyedRecords records, boolean isXml, List<String> key) {
-    return new Grammar(
-        List.of(
-            "keyed.grammar",
-            "keyed-groups.grammar",
-            "keyed-lists.grammar",
-            "keyed-joins.grammar",
-            "keyed-pairs.grammar"),
-        Map.of(),
-        Map.of(
-            "rows",
-            _ -> records.rows(),
-            "others",
-            _ -> records.others(),
-            "key",
-            _ -> key.getFirst(),
-            "key-of-r",
-            _ -> key.getLast(),
-            "u",
-            _ -> isXml ? "@u" : "u",
-            "kids",
-            _ -> isXml ? "p" : "kids/_",
-            "lines",
-            _ -> isXml ? "line" : "lines/_",
-            "tag",
-            _ -> isXml ? "tags" : "tags/_"));
   }
 
   @ParameterizedTest
@@ -132,7 +98,7 @@ class ProjectionsTest {
   void theProjectionsThatAQueryWantsGiveTheSameAnswers(String kind) {
     AtomicInteger asked = new AtomicInteger();
     AtomicInteger served = new AtomicInteger();
-    Seeds.forCases(600, seed -> checkWanted(kind, seed, asked, served));
+    Seeds.forCases(600, seed -> checkWanted(kind, false, seed, asked, served));
     assertThat(served.get()).isGreaterThan(asked.get() / 6);
   }
 
@@ -151,7 +117,7 @@ class ProjectionsTest {
   void soDoThoseOfOtherGroups(String kind) {
     AtomicInteger asked = new AtomicInteger();
     AtomicInteger served = new AtomicInteger();
-    Seeds.forCases(300, seed -> checkWanted(kind, seed, asked, served));
+    Seeds.forCases(300, seed -> checkWanted(kind, false, seed, asked, served));
     assertThat(served.get()).isGreaterThan(asked.get() / 6);
   }
 
@@ -160,7 +126,7 @@ class ProjectionsTest {
   void soDoThoseOfJoinsThatUseBothSidesAtOnce(String kind) {
     AtomicInteger asked = new AtomicInteger();
     AtomicInteger served = new AtomicInteger();
-    Seeds.forCases(240, seed -> checkWanted(kind, seed, asked, served));
+    Seeds.forCases(240, seed -> checkWanted(kind, false, seed, asked, served));
     assertThat(served.get()).isGreaterThan(asked.get() / 6);
   }
 
@@ -172,14 +138,54 @@ class ProjectionsTest {
         "for $a in /json/_[n = 1], $b in /json/_ where $a/u = $b/u and $a/n < $b/n order by $b/n return [$a/s, $b/s]"
       })
   void aHotKeysPairsAreTheSameHoweverTheyAreCut(String text) {
-    Cut source = cut(skewed(70), false, 500);
+    checkUnderManyCuts(skewed(70), false, text);
+  }
+
+  /** Most keys then lie within a tile, beside some that go on in the next. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(for $a in ROWS where some $b in ROWS satisfies $b/u = $a/u and $b/o/t < $a/o/t return $a)",
+        "sum(for $a in ROWS[n > 1], $b in ROWS[n < 9] where $a/u = $b/u and $a/s != $b/s return $a/n * $b/n)",
+        "for $a in ROWS, $b in ROWS where $a/u = $b/u and $a/n < $b/n group by $k := $b/s return [$k, count($a), max($b/n), min($a/string(o/t))]",
+        "for $a in ROWS[n = 1], $b in ROWS where $a/u = $b/u and $a/s < $b/s return [concat($a/o/t, $b/s), $b/n + 1]",
+        "count(for $a in ROWS, $b in ROWS where $a/u = $b/u and $b/n > $a/n div 3 return $a)",
+        "sum(for $a in ROWS let $m := ROWS[u = $a/u][contains(s, $a/s)] return sum($m/n))"
+      })
+  void soAreThoseOfManySmallKeys(String text) {
+    var random = new SplittableRandom(1);
+    var json = new StringJoiner(",", "[", "]");
+    var xml = new StringJoiner("", "<d>", "</d>");
+    for (int at = 0; at < 400; at++) {
+      String key = "u" + random.nextInt(1 + random.nextInt(90));
+      String word = "s" + random.nextInt(30);
+      String number =
+          at == 77 ? "1" + "0".repeat(25) : random.nextInt(12) + (at % 7 == 0 ? ".5" : "");
+      String day = "2020-01-" + (10 + random.nextInt(20));
+      boolean isBare = random.nextInt(8) == 0;
+      json.add(
+          isBare
+              ? "{\"u\":\"%s\",\"s\":\"%s\"}".formatted(key, word)
+              : "{\"u\":\"%s\",\"s\":\"%s\",\"n\":%s,\"o\":{\"t\":\"%s\"}}"
+                  .formatted(key, word, number, day));
+      xml.add(
+          "<p><u>%s</u><s>%s</s>%s</p>"
+              .formatted(
+                  key, word, isBare ? "" : "<n>%s</n><o><t>%s</t></o>".formatted(number, day)));
+    }
+    checkUnderManyCuts(json.toString(), false, text.replace("ROWS", "/json/_"));
+    checkUnderManyCuts(xml.toString(), true, text.replace("ROWS", "/d/p"));
+  }
+
+  private static void checkUnderManyCuts(String document, boolean isXml, String text) {
+    Cut source = cut(document, isXml, 500);
     Query query = Query.parse(text);
-    Built built = build(source, false, query.wantedProjections().getFirst(), 500);
-    ProjectedQuery projected = query.on(built.projection, source.layout()).orElseThrow();
+    Built built = build(source, isXml, query.wantedProjections().getFirst(), 500);
+    ProjectedQuery projected = query.on(built.projection(), source.layout()).orElseThrow();
     Page page = new Page(0, Page.MAX_LIMIT);
     var expected = query.run(source.layout(), page, source.oneThread()).answer();
-    for (Cut cut :
-        Cut.of(built.text.getBytes(UTF_8), Notation.JSON, IntStream.of(90, 700, 9_000))) {
+    Notation notation = isXml ? Notation.XML : Notation.JSON;
+    for (Cut cut : Cut.of(built.text().getBytes(UTF_8), notation, IntStream.of(90, 700, 9_000))) {
       assertThat(projected.run(cut.layout(), page, cut.flakyWorkers(1)).answer())
           .as(cut.toString())
           .isEqualTo(expected);
@@ -237,18 +243,6 @@ class ProjectionsTest {
     assertThat(isServedByAWish(text, query)).isTrue();
   }
 
-  /** It compares the answers of all that can be built. */
-  private static boolean isServedByAWish(String xml, String query) {
-    Cut source = cut(xml, true, 50);
-    boolean isServed = false;
-    for (Definition wanted : Query.parse(query).wantedProjections()) {
-      if (attempt(() -> build(source, true, wanted, 50)).orElse(null) instanceof Built built) {
-        isServed |= isServed(query, source, built, query);
-      }
-    }
-    return isServed;
-  }
-
   @Test
   void aKeyWithMillionsOfPairsIsLeftToTheSource() {
     Cut source = cut("[" + "{\"u\":1,\"n\":2},".repeat(1_500) + "{}]", false, 1 << 20);
@@ -256,8 +250,9 @@ class ProjectionsTest {
         Query.parse(
             "count(for $a in /json/_, $b in /json/_ where $a/u = $b/u and $a/n < $b/n return $a)");
     Built built = build(source, false, query.wantedProjections().getFirst(), 1 << 20);
-    ProjectedQuery projected = query.on(built.projection, source.layout()).orElseThrow();
-    assertThatThrownBy(() -> projected.run(built.cut.layout(), Page.FIRST, built.cut.oneThread()))
+    ProjectedQuery projected = query.on(built.projection(), source.layout()).orElseThrow();
+    assertThatThrownBy(
+            () -> projected.run(built.cut().layout(), Page.FIRST, built.cut().oneThread()))
         .isInstanceOfSatisfying(
             SpinecutException.class, it -> assertThat(it.code()).isEqualTo("TOO_MANY_PAIRS"));
   }
@@ -274,124 +269,6 @@ class ProjectionsTest {
         .collect(Collectors.joining(",", "[", "]"));
   }
 
-  private static void checkWanted(
-      String kind, long seed, AtomicInteger asked, AtomicInteger served) {
-    var random = new SplittableRandom(seed);
-    boolean isXml = random.nextBoolean();
-    var records = new KeyedRecords(random, isXml);
-    String text = records.text();
-    Cut source = cut(text, isXml, 100 + random.nextInt(text.length()));
-    Grammar grammar = grammar(records, isXml, List.of("id", "$r/id"));
-    Map<String, Optional<Built>> builds = new HashMap<>();
-    int chunkBytes = 200 + random.nextInt(4_000);
-    for (int left = Cases.QUERIES; left > 0; left--) {
-      String query = grammar.derive(kind, 2, random).toString();
-      boolean isServed = false;
-      for (Definition wanted :
-          attempt(() -> Query.parse(query).wantedProjections()).orElse(List.of())) {
-        Optional<Built> built =
-            builds.computeIfAbsent(
-                wanted.id(), _ -> attempt(() -> build(source, isXml, wanted, chunkBytes)));
-        isServed |=
-            built.isPresent()
-                && isServed(
-                    query,
-                    source,
-                    built.get(),
-                    "seed %d: %s%n%s".formatted(seed, query, built.get().text));
-      }
-      asked.incrementAndGet();
-      served.addAndGet(isServed ? 1 : 0);
-    }
-  }
-
-  private static boolean isServed(String text, Cut source, Built built, String label) {
-    Optional<Query> query = attempt(() -> Query.parse(text));
-    if (!(query.flatMap(it -> it.on(built.projection, source.layout())).orElse(null)
-        instanceof ProjectedQuery projected)) {
-      return false;
-    }
-    if (projected.nameCheck().orElse(null) instanceof ProjectedQuery.NameCheck check
-        && attempt(() -> check.query().run(source.layout(), Page.FIRST, source.oneThread()))
-            .isEmpty()) {
-      return false;
-    }
-    try {
-      return answersAlike(query.orElseThrow(), projected, source, built, label);
-    } catch (RuntimeException e) {
-      throw new AssertionError(label, e);
-    }
-  }
-
-  private static boolean answersAlike(
-      Query query, ProjectedQuery projected, Cut source, Built built, String label) {
-    boolean answered = false;
-    for (Page page : List.of(Page.FIRST, new Page(1, 2), Page.FIRST.storingOn(new MemoryShelf()))) {
-      var copied = attempt(() -> projected.run(built.cut.layout(), page, built.cut.oneThread()));
-      if (copied.isPresent()) {
-        var own = attempt(() -> query.run(source.layout(), page, source.oneThread()));
-        assertThat(copied.map(ProjectionsTest::shown))
-            .as(label)
-            .isEqualTo(own.map(ProjectionsTest::shown));
-        answered = true;
-      }
-    }
-    return answered;
-  }
-
-  private static List<Object> shown(Query.Result result) {
-    return List.of(
-        result.answer(),
-        result.hints(),
-        result.stringKind(),
-        result.table() == null ? List.of() : result.table().columns());
-  }
-
-  private static <T> Optional<T> attempt(Supplier<T> work) {
-    try {
-      return Optional.of(work.get());
-    } catch (SpinecutException e) {
-      assertThat(e.kind()).as(e.getMessage()).isEqualTo(SpinecutException.Kind.INVALID);
-      return Optional.empty();
-    }
-  }
-
-  private static Cut cut(String text, boolean isXml, int chunkBytes) {
-    return Cut.of(text.getBytes(UTF_8), isXml ? Notation.XML : Notation.JSON, chunkBytes);
-  }
-
-  private static Built build(Cut source, boolean isXml, Definition definition, int chunkBytes) {
-    ProjectionPlan plan =
-        ProjectionPlan.of(
-            definition,
-            isXml,
-            Declaring.NOTHING,
-            (query, page) -> query.run(source.layout(), page, source.oneThread()).answer());
-    var shelf = new MemoryShelf();
-    Page all = new Page(0, 0, true).storingOn(new RunShelf(shelf));
-    List<Run> runs =
-        plan.listings().stream()
-            .map(it ->
-                requireNonNull(it.run(source.layout(), all, source.oneThreadWith(shelf)).table()))
-            .flatMap(it -> it.runs().stream())
-            .toList();
-    var bytes = new ByteArrayOutputStream();
-    var sizes = new GroupSizes();
-    List<KeyRange> ranges = KeyRange.of(runs, chunkBytes, shelf::homeOf, shelf::merge);
-    for (int at = 0; at < ranges.size(); at++) {
-      var writer = new ProjectionText(plan.projection(), bytes);
-      ranges.get(at).fetchedFrom(shelf).forEachRow(writer::skip, writer::write);
-      sizes.append(writer.finish(at == ranges.size() - 1));
-    }
-    Projection projection = Projection.fromBytes(plan.counted(sizes).toBytes());
-    String text = (isXml ? "<all>%s</all>" : "[%s]").formatted(bytes.toString(UTF_8));
-    try {
-      return new Built(projection, cut(text, isXml, chunkBytes), text);
-    } catch (SpinecutException e) {
-      throw new AssertionError(text, e);
-    }
-  }
-
   @Test
   void rowsAreNestedUnderTheirKeysWithTheirNarrowColumns() {
     String wide = "\"body\":\"" + "word ".repeat(99) + "\"";
@@ -399,13 +276,13 @@ class ProjectionsTest {
         "[{\"u\":\"b\",\"o\":{\"z\":2.50,%s}},{\"u\":null},{\"u\":\"a\",%s},{},{\"u\":\"b\"}]"
             .formatted(wide, wide);
     Built built = build(cut(text, false, 50), false, new Definition("/json/_", "u"), 50);
-    assertThat(built.text)
+    assertThat(built.text())
         .isEqualTo(
             """
             [{"rows":[{"u":null},{}]},{"u":"a","rows":[{"u":"a"}]},\
             {"u":"b","rows":[{"u":"b","o":{"z":2.50}},{"u":"b"}]}]\
             """);
-    assertThat(Column.all(built.projection.columns()).map(Column.Located::path))
+    assertThat(Column.all(built.projection().columns()).map(Column.Located::path))
         .containsExactly("u", "o", "o/z");
   }
 
@@ -419,7 +296,7 @@ class ProjectionsTest {
     String query = "count(distinct-values(/json/_[l/_[2]/o or l/_[exists(a)]/o/b > 1]/u))";
     Cut source = cut(text, false, 30);
     Built built = build(source, false, Query.parse(query).wantedProjections().getFirst(), 50);
-    assertThat(built.text)
+    assertThat(built.text())
         .isEqualTo(
             """
             [{"u":1,"rows":[{"l":[{"a":"\\"","o":{"b":2.50}},null,{},{"a":[1],"a":2,"o":null}]},\
@@ -442,7 +319,7 @@ class ProjectionsTest {
         "for $p in /all/p group by $k := $p/@u return [$k, max($p/t[b = 2]/string(@a)), count($p/t)]";
     Cut source = cut(text, true, 30);
     Built built = build(source, true, Query.parse(query).wantedProjections().getFirst(), 50);
-    assertThat(built.text)
+    assertThat(built.text())
         .contains("<t a=\"%s\"><b>1</b><b>2</b></t><t></t><t a=\"\"></t>".formatted(value));
     assertThat(isServed(query, source, built, query)).isTrue();
     for (String more : List.of("t/@z", "t/@*", "t/*[2]", "t/text()", "t//b", "t = 'x12'")) {
@@ -460,7 +337,7 @@ class ProjectionsTest {
             .collect(Collectors.joining());
     Cut source = cut("<all><p u='1'><t a1='1'><z/></t><t/></p></all>", true, 30);
     Built built = build(source, true, new Definition("/all/p" + named, "@u"), 50);
-    assertThat(built.text.contains("<z")).isEqualTo(isWhole);
+    assertThat(built.text().contains("<z")).isEqualTo(isWhole);
   }
 
   @Test
@@ -468,9 +345,9 @@ class ProjectionsTest {
     String text = "[{\"a\":1,\"b\":2},{\"a\":2,\"b\":1},{\"a\":1,\"b\":3},{},{}]";
     var definition = new Definition("/json/_[.], /json/_[.]", "a, b");
     Built built = build(cut(text, false, 20), false, definition, 50);
-    assertThat(built.text)
+    assertThat(built.text())
         .contains("{\"first\":{\"a\":1,\"rows\":[{},{}]},\"second\":{\"b\":1,\"rows\":[{}]}}");
-    assertThat(built.projection.parts()).map(Projection.Part::mostRows).containsExactly(2L, 1L);
+    assertThat(built.projection().parts()).map(Projection.Part::mostRows).containsExactly(2L, 1L);
   }
 
   @Test
@@ -479,7 +356,7 @@ class ProjectionsTest {
     Built built = build(source, false, new Definition("/json/_", "u"), 50);
     String sound = "count(distinct-values(/json/_/u))";
     String slip = "count(distinct-values(/json/_[l/n > 1]/u))";
-    assertThat(Query.parse(sound).on(built.projection, source.layout()).orElseThrow().nameCheck())
+    assertThat(Query.parse(sound).on(built.projection(), source.layout()).orElseThrow().nameCheck())
         .isPresent();
     assertThat(isServed(sound, source, built, sound)).isTrue();
     assertThat(isServed(slip, source, built, slip)).isFalse();

@@ -30,6 +30,9 @@ class SetsWithinTileTest {
         "n = ../_[k = 'a']/n",
         "tags/_ = tokenize(text, ' ')",
         "count(distinct-values(tokenize(text, ' ')))",
+        "count(distinct-values(tags/_))",
+        "count(distinct-values(c/_/k))",
+        "count(distinct-values(c/_/c/_/n))",
         "string-join(distinct-values(tags/_), ',')",
         "string-join(distinct-values(tokenize(text, ' ')), ',')",
         "string-join(distinct-values(.//k), ',')",
@@ -61,8 +64,30 @@ class SetsWithinTileTest {
     check("for $r in //_[text] group by $k := $r/k return [$k, " + use + "]");
   }
 
+  /** Each is stored in another form: by a dictionary, as integers, as times, or in several. */
+  @ParameterizedTest
+  @ValueSource(strings = {"w%d", "6016%d", "-%d", "%d000000000", "2020-01-1%d", "0%d", "%d.0"})
+  void distinctValuesOfRecords(String pattern) {
+    var random = new SplittableRandom(5);
+    Supplier<String> line =
+        () ->
+            "{\"v\":\"%s\",\"mixed\":\"%s\"}"
+                .formatted(
+                    pattern.formatted(random.nextInt(10)),
+                    (random.nextBoolean() ? pattern : "%d").formatted(random.nextInt(4)));
+    String text = list(200, () -> "{\"l\":" + list(random.nextInt(7), line) + "}");
+    Trial records = Trial.of(text, Notation.JSON, IntStream.of(3_000));
+    for (String path : List.of("l/_/v", "l/_/mixed", "l/_[mixed != '1']/v")) {
+      check(records, "string-join(/json/_ ! string(count(distinct-values(" + path + "))), '|')");
+    }
+  }
+
   private static void check(String query) {
-    Trial.Verdict verdict = TREES.judge(query);
+    check(TREES, query);
+  }
+
+  private static void check(Trial trial, String query) {
+    Trial.Verdict verdict = trial.judge(query);
     assertThat(verdict.name()).as(verdict.detail()).isEqualTo(Trial.ANSWERED);
   }
 

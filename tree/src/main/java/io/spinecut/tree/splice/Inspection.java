@@ -2,9 +2,6 @@ package io.spinecut.tree.splice;
 
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.DocumentVisitor;
-import io.spinecut.tree.Label;
-import io.spinecut.tree.NodeKind;
-import io.spinecut.tree.Slice;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
@@ -90,7 +87,7 @@ record Inspection(int chunk, List<Inspection.Subject> pieces, Census listing, Ed
   }
 
   /** Shows each node to the counter and to an editor. A hole that stays begins the next ends. */
-  private final class Reader implements DocumentVisitor {
+  private final class Reader extends Tee {
     private final List<Ends> ends = new ArrayList<>();
     private final StretchWalk walk;
     private final Subject piece;
@@ -119,33 +116,13 @@ record Inspection(int chunk, List<Inspection.Subject> pieces, Census listing, Ed
     }
 
     @Override
-    public void open(Label label) {
-      counter.open(label);
-      editor.open(label);
+    DocumentVisitor first() {
+      return counter;
     }
 
     @Override
-    public void attribute(String name, Slice value) {
-      counter.attribute(name, value);
-      editor.attribute(name, value);
-    }
-
-    @Override
-    public void content(Slice part) {
-      counter.content(part);
-      editor.content(part);
-    }
-
-    @Override
-    public void fragment(NodeKind kind, Slice part) {
-      counter.fragment(kind, part);
-      editor.fragment(kind, part);
-    }
-
-    @Override
-    public void close(Label label) {
-      counter.close(label);
-      editor.close(label);
+    DocumentVisitor second() {
+      return editor;
     }
   }
 

@@ -3,10 +3,9 @@ package io.spinecut.tree.splice;
 import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
-import io.spinecut.tree.Slice;
 
 /** Makes one node of texts that follow each other, and tells two visitors of the result. */
-final class TextJoiner implements DocumentVisitor {
+final class TextJoiner extends Tee {
   private final DocumentVisitor first;
   private final DocumentVisitor second;
 
@@ -20,12 +19,21 @@ final class TextJoiner implements DocumentVisitor {
     this.isAfterText = isAfterText;
   }
 
+  @Override
+  DocumentVisitor first() {
+    return first;
+  }
+
+  @Override
+  DocumentVisitor second() {
+    return second;
+  }
+
   /** Closes a last text. Without this call it stays open. */
   void endText() {
     if (isAfterText) {
       isAfterText = false;
-      first.close(Editor.TEXT);
-      second.close(Editor.TEXT);
+      super.close(Editor.TEXT);
     }
   }
 
@@ -36,32 +44,7 @@ final class TextJoiner implements DocumentVisitor {
       return;
     }
     endText();
-    first.open(label);
-    second.open(label);
-  }
-
-  @Override
-  public void namespace(String name, Slice value) {
-    first.namespace(name, value);
-    second.namespace(name, value);
-  }
-
-  @Override
-  public void attribute(String name, Slice value) {
-    first.attribute(name, value);
-    second.attribute(name, value);
-  }
-
-  @Override
-  public void content(Slice part) {
-    first.content(part);
-    second.content(part);
-  }
-
-  @Override
-  public void fragment(NodeKind kind, Slice part) {
-    first.fragment(kind, part);
-    second.fragment(kind, part);
+    super.open(label);
   }
 
   @Override
@@ -71,7 +54,6 @@ final class TextJoiner implements DocumentVisitor {
       return;
     }
     endText();
-    first.close(label);
-    second.close(label);
+    super.close(label);
   }
 }

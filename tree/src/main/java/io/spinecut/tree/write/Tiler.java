@@ -395,8 +395,8 @@ final class Tiler {
   }
 
   /**
-   * The first row of a forest's first large tree, or else of the first that is no leaf. It is the
-   * forest's first if those are far.
+   * The first row of a forest's first tree that is large or named like that, or else of the first
+   * that is no leaf. It is the forest's first if those are far.
    */
   private int afterLeadingMembers(int forest) {
     int firstWithChild = -1;
@@ -406,7 +406,7 @@ final class Tiler {
         end++;
       }
       if (isLarge(tree, end)) {
-        return tree;
+        return firstNamedAlike(forest, tree);
       }
       firstWithChild = firstWithChild < 0 && end > tree + 1 ? tree : firstWithChild;
       tree = end;
@@ -414,7 +414,22 @@ final class Tiler {
     return firstWithChild < 0 ? forest : firstWithChild;
   }
 
-  /** The same from the forest's end, for the row after that tree. */
+  /**
+   * A tree with the label of a large one is a record like that, and no member. Left before the
+   * hole, it would give the list's last tile a hole, and such a tile has no paths.
+   */
+  private int firstNamedAlike(int forest, int large) {
+    for (int row = forest; row < large; row++) {
+      if (rows.depths[row] == rows.depth
+          && rows.depths[row + 1] > rows.depth
+          && rows.labels[row] == rows.labels[large]) {
+        return row;
+      }
+    }
+    return large;
+  }
+
+  /** The row after a forest's last large tree, or else after the last that is no leaf. */
   private int beforeTrailingMembers(int forest) {
     int lastWithChild = -1;
     for (int end = rows.count; end > forest && areFew(end, rows.count); ) {

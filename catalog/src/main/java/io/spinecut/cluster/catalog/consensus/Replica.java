@@ -12,6 +12,7 @@ import io.spinecut.cluster.catalog.proto.Seat;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.rpc.Release;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.time.Duration;
@@ -495,6 +496,7 @@ final class Replica implements AutoCloseable {
         .setName(PeerIds.name(self.getId()))
         .setPeer(self)
         .setMachine(machine)
+        .setRelease(Release.name())
         .setState(state())
         .setTerm(division.getInfo().getCurrentTerm())
         .setLastIndex(division.getRaftLog().getNextIndex() - 1)

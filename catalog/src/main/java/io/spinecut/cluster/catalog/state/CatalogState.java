@@ -31,7 +31,7 @@ import java.util.Set;
 public final class CatalogState {
   /**
    * The newest format that this release reads. Format 2 adds the {@link History}, and answers that
-   * come with their pin. Format 3 adds {@link Mandates}, and the other rules that ask {@link
+   * come with their pin. Format 3 adds {@link Preconditions}, and the other rules that ask {@link
    * Timeline#isGuarded}. Format 4 adds those that ask {@link Timeline#isBinding}, and format 5
    * those that ask {@link Timeline#isTallied}. Format 6 has {@link Timeline#isFormat6}, and format
    * 7 {@link Projections}. The rules of a format that has been published never change.
@@ -48,7 +48,6 @@ public final class CatalogState {
   private static final int PAGE_CHANGES = 10_000;
 
   private final Timeline timeline;
-  private final UnreleasedRules unreleased;
   private final Tallies tallies;
   private final History history;
   private final ChangeFeed feed;
@@ -62,7 +61,7 @@ public final class CatalogState {
   private final Restorations restorations;
   private final Ledger ledger;
   private final TokenTable tokens;
-  private final Mandates mandates;
+  private final Preconditions preconditions;
   private final Purges purges;
   private final Table<Result> requests;
   private final Table<Int64Value> restoredFrom;
@@ -70,7 +69,6 @@ public final class CatalogState {
   public CatalogState(Store store) {
     Table<Upload> uploadRecords = new Table<>(store, "upload", Upload.parser());
     timeline = new Timeline(store);
-    unreleased = new UnreleasedRules(timeline, uploadRecords);
     tallies = new Tallies(store, timeline);
     history = new History(store);
     feed = new ChangeFeed(store, timeline);
@@ -84,7 +82,7 @@ public final class CatalogState {
     restorations = new Restorations(store, timeline, placementRules, documents, uploads);
     tokens = new TokenTable(store, timeline, tallies, feed);
     ledger = new Ledger(store, timeline, tallies, documents, tokens);
-    mandates = new Mandates(timeline, members, placements, documents, uploads, tokens);
+    preconditions = new Preconditions(timeline, members, placements, documents, uploads, tokens);
     requests = new Table<>(store, "request", Result.parser());
     restoredFrom = restoredFrom(store);
     purges =
@@ -107,7 +105,6 @@ public final class CatalogState {
 
   /** Applies the next entry of the log. */
   public synchronized Result apply(Command command, long index) {
-    unreleased.check(command);
     long lastMillis = timeline.wallMillis();
     long lastNow = timeline.now();
     timeline.advance(command.getStamp());
@@ -130,7 +127,6 @@ public final class CatalogState {
     if (history.lost().isEmpty()) {
       fireTimers();
       result = command.getRequestId().isEmpty() ? attempt(command) : attemptOnce(command);
-      unreleased.check(command, result);
     } else if (command.hasAcceptLoss()) {
       result = attemptOnce(command);
     } else {
@@ -395,7 +391,7 @@ public final class CatalogState {
         throw Senders.refusal();
       }
       if (timeline.isGuarded()) {
-        mandates.check(command);
+        preconditions.check(command);
       }
       Result.Builder result = Result.newBuilder();
       execute(command, result);

@@ -6,6 +6,9 @@ import java.util.stream.Stream;
 
 /** The numbers and names on which the catalog and its callers agree. */
 public final class Conventions {
+  /** From format 7: the base of an append that is to be its document's first version. */
+  public static final String NO_BASE = "-";
+
   /** Stands for the newest version wherever a version number is taken. */
   public static final long LATEST = 0;
 
@@ -68,7 +71,7 @@ public final class Conventions {
   /** Starts the name of each part that says what one request has saved of a document. */
   public static final String SEGMENT_PREFIX = "segment-";
 
-  /** The catalog's format from which it checks mandates, and a draining worker can be dead. */
+  /** The catalog's format from which it checks preconditions, and a draining worker can be dead. */
   public static final int GUARDED_FORMAT = 3;
 
   private Conventions() {}
@@ -124,7 +127,7 @@ public final class Conventions {
   }
 
   /** The IDs that a conversion with this ID may have started from. */
-  static List<String> sources(String id) {
+  public static List<String> sources(String id) {
     String stem = id.substring(0, Math.max(0, id.length() - CONVERTED.length()));
     if (isPurged(id)) {
       return Stream.concat(Stream.of(stem), compactions(stem).stream()).toList();

@@ -235,7 +235,7 @@ final class Purges {
     for (Upload found : uploadRecords.pageAfter(purge.getAfter(), page)) {
       if (!isOf(found.getDocument(), purge)) {
         if (mayQuote(found, purge)) {
-          uploadRecords.put(found.toBuilder().clearReason().build(), found.getId());
+          uploadRecords.put(redacted(found).build(), found.getId());
         }
         continue;
       }
@@ -260,6 +260,10 @@ final class Purges {
     return !upload.getReason().isEmpty() && upload.getBegunRevision() <= purge.getCutRevision();
   }
 
+  private static Upload.Builder redacted(Upload upload) {
+    return upload.toBuilder().setReason(upload.getRedactedReason());
+  }
+
   private static boolean isOf(String document, Purge.Builder purge) {
     return ProjectionName.ownerOf(document).equals(purge.getDocument());
   }
@@ -274,8 +278,7 @@ final class Purges {
     if (!isGone || now.getBegunRevision() > purge.getCutRevision()) {
       return upload;
     }
-    Upload.Builder blank =
-        upload.toBuilder().clearReason().setSource(purge.getBlanks().getSource());
+    Upload.Builder blank = redacted(upload).setSource(purge.getBlanks().getSource());
     if (upload.hasVersion()) {
       blank.getVersionBuilder().setInfo(purge.getBlanks().getInfo());
     }
@@ -320,7 +323,7 @@ final class Purges {
     if (result.hasUpload() && isOf(result.getUpload().getDocument(), purge)) {
       blank.setUpload(blanked(result.getUpload(), purge));
     } else if (mayQuote(result.getUpload(), purge)) {
-      blank.getUploadBuilder().clearReason();
+      blank.setUpload(redacted(result.getUpload()));
     }
     for (Version.Builder version : blank.getVersionsBuilderList()) {
       if (isOf(version.getDocument(), purge) && documents.isWithdrawn(version.build())) {

@@ -6,7 +6,7 @@ import io.spinecut.tree.error.SpinecutException.Kind;
 
 /** The catalog's refusals, and how they cross the wire. */
 public final class Refusals {
-  /** The code for a change whose subject has changed since its mandate's revision. */
+  /** The code for a change whose subject has changed since its precondition's revision. */
   public static final String OVERTAKEN = "REQUEST_OVERTAKEN";
 
   /** The code of the refusals that have the status 428. */

@@ -263,6 +263,11 @@ final class Uploads {
     }
     Upload upload = openAttempt(known.getId(), commit.getAttempt());
     checkMatch(upload);
+    if (timeline.isFormat7()
+        && commit.getBase().equals(Conventions.NO_BASE)
+        && documents.latestNumber(upload.getDocument()) == 0) {
+      return commit(commit.toBuilder().clearBase().build());
+    }
     if (!commit.getBase().isEmpty() || commit.getSharedCount() > 0) {
       documents.checkAppend(upload.getDocument(), commit);
     }
@@ -305,6 +310,9 @@ final class Uploads {
       return upload;
     }
     Upload.Builder aborted = upload.toBuilder().setReason(request.getRecord());
+    if (timeline.isFormat7()) {
+      aborted.setRedactedReason(request.getRedacted());
+    }
     if (timeline.isBinding() && request.getRecord().isEmpty()) {
       // Its user has given it up, and the condition with it.
       aborted.clearIfMatch();

@@ -61,6 +61,14 @@ class SegmentsTest {
   }
 
   @Test
+  void aFirstAppendNeedsADocumentWithoutAVersion() {
+    assertThat(append(Conventions.NO_BASE, List.of()).getNumber()).isEqualTo(1);
+    assertRefused("BASE_CHANGED", () -> append(Conventions.NO_BASE, List.of()));
+    catalog.removeDocument("doc");
+    assertThat(append(Conventions.NO_BASE, List.of()).getNumber()).isEqualTo(2);
+  }
+
+  @Test
   void joinedAppendsCommitAllAtOnceOrNotAtAll() {
     ingest(catalog, "doc");
     String a = open("doc", "a", OptionalLong.empty()).getId();

@@ -52,6 +52,25 @@ final class RacingAppendsTest {
         stage.cluster.catalog.resolve("d", 3, Duration.ZERO), Sample.xml("<r><b/><a/></r>"));
   }
 
+  /** The rival commits after the append has seen no version. */
+  @Test
+  void aFirstAppendThatIsOvertakenGoesOntoTheRivalsVersion() {
+    stage.cluster.catalog.removeDocument("d");
+    UploadStatus rival = stage.send("rival", Sample.xml("<r><b/></r>"));
+    UploadStatus append = append(OptionalLong.empty());
+    var renewals = new AtomicInteger();
+    stage.cluster.afterCatalogCall =
+        call -> {
+          if (call.equals("renewUpload") && renewals.incrementAndGet() == 1) {
+            stage.commit(rival);
+            stage.coordinator.peers().view().refresh();
+          }
+        };
+    assertThat(stage.commit(append).getNumber()).isEqualTo(3);
+    stage.invariants.exact(
+        stage.cluster.catalog.resolve("d", 3, Duration.ZERO), Sample.xml("<r><b/><a/></r>"));
+  }
+
   @Test
   void aConditionalAppendIsJudgedByNoOtherVersionThanItsOwn() {
     UploadStatus append = append(OptionalLong.of(1));

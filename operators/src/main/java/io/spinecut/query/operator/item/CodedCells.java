@@ -2,10 +2,12 @@ package io.spinecut.query.operator.item;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Representatives;
+import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,44 +21,54 @@ public final class CodedCells<V> implements IntFunction<V> {
     R apply(int row, V other);
   }
 
-  private final int[] codes;
+  private final Lazy<int[]> codes;
+  private final int bound;
   private final IntFunction<V> maker;
-  private final List<@Nullable V> byCode;
+  private List<@Nullable V> byCode = List.of();
 
   public CodedCells(int[] codes, int bound, IntFunction<V> maker) {
-    this.codes = codes;
+    this(() -> codes, bound, maker);
+  }
+
+  /** The codes are found on first use, since cells are often asked only for their members. */
+  public CodedCells(Supplier<int[]> codes, int bound, IntFunction<V> maker) {
+    this.codes = new Lazy<>(codes);
+    this.bound = bound;
     this.maker = maker;
-    this.byCode = Cells.slots(bound);
   }
 
   @Override
   public V apply(int row) {
-    V value = byCode.get(codes[row]);
+    if (byCode.isEmpty()) {
+      byCode = Cells.slots(bound);
+    }
+    int code = code(row);
+    V value = byCode.get(code);
     if (value == null) {
       value = maker.apply(row);
-      byCode.set(codes[row], value);
+      byCode.set(code, value);
     }
     return value;
   }
 
   public int code(int row) {
-    return codes[row];
+    return codes()[row];
   }
 
   /** By row. It must not be changed. */
   public int[] codes() {
-    return codes;
+    return codes.get();
   }
 
   public int bound() {
-    return byCode.size();
+    return bound;
   }
 
   /** For some valid rows, or null if the cells have no codes. */
   public static @Nullable Representatives representatives(
       Scratch scratch, Cells<?> cells, long[] rows) {
     return cells.values() instanceof CodedCells<?> coded
-        ? new Representatives(scratch, rows, coded.codes, coded.byCode.size())
+        ? new Representatives(scratch, rows, coded.codes(), coded.bound)
         : null;
   }
 
@@ -70,10 +82,10 @@ public final class CodedCells<V> implements IntFunction<V> {
     if (!(cells.values() instanceof CodedCells<V> coded)) {
       return (row, other) -> body.apply(cells.values().apply(row), other);
     }
-    List<@Nullable W> met = Cells.slots(coded.byCode.size());
-    List<@Nullable R> results = Cells.slots(coded.byCode.size());
+    List<@Nullable W> met = Cells.slots(coded.bound);
+    List<@Nullable R> results = Cells.slots(coded.bound);
     return (row, other) -> {
-      int code = coded.codes[row];
+      int code = coded.code(row);
       R result = results.get(code);
       if (result == null || met.get(code) != other) {
         result = body.apply(coded.apply(row), other);

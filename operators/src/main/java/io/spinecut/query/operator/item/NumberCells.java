@@ -25,6 +25,13 @@ public record NumberCells(Numbers numbers) implements IntFunction<BigDecimal> {
     return new Cells<>(numbers.valid(), new NumberCells(numbers));
   }
 
+  /** The inverse, for any cells. */
+  public static Numbers numbersOf(Scratch scratch, Cells<BigDecimal> cells) {
+    return cells.values() instanceof NumberCells(Numbers column)
+        ? column.where(cells.valid())
+        : NumberMath.compute(scratch, cells.valid(), cells::get);
+  }
+
   @Override
   public BigDecimal apply(int row) {
     return numbers.get(row);

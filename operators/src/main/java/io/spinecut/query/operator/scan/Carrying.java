@@ -243,12 +243,7 @@ public final class Carrying {
         List.of("numbers of cells"),
         List.of(input),
         Support.within(0),
-        frame -> {
-          Cells<BigDecimal> cells = frame.get(input);
-          return cells.values() instanceof NumberCells(Numbers numbers)
-              ? numbers.where(cells.valid())
-              : NumberMath.compute(frame.scratch(), cells.valid(), cells::get);
-        });
+        frame -> NumberCells.numbersOf(frame.scratch(), frame.get(input)));
   }
 
   /**

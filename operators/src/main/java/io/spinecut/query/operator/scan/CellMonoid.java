@@ -250,7 +250,7 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
         (IntFunction<V>)
             switch ((Object) cells.values()) {
               case CodedCells<?> coded ->
-                  new CodedCells<>(transfer.of(coded.codes(), valid), coded.bound(), each);
+                  new CodedCells<>(() -> transfer.of(coded.codes(), valid), coded.bound(), each);
               case NumberCells(Numbers numbers) -> new NumberCells(transfer.of(numbers));
               case PickCombiner.PickCells(Picks picks) ->
                   new PickCombiner.PickCells(picks.through(transfer));

@@ -1,12 +1,15 @@
 package io.spinecut.query.operator.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Transfer;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scan.ByPosition.Entry;
-import io.spinecut.query.operator.scan.ByPosition.Union;
+import io.spinecut.query.operator.scan.LocalPairs.OfPartners;
 import io.spinecut.query.physical.Frame;
-import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.error.SpinecutException;
@@ -22,21 +25,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@link LocalPairs} of one tile. Rows that share their partners are a family, and each of its
  * partners has a slot. So a partner's value is found once, however many pairs it is in.
+ *
+ * <p>The first slots are those of the {@link NearPartners}. The others, the <i>far</i> ones, get
+ * their values from objects that have been carried to the family's first row.
  */
 final class Families implements Parts.Values<Datum> {
   private static final int MOST_PAIRS = 1 << 20;
   private static final int BYTES_PER_PAIR = 32;
 
-  /** Its first row, and the slots from that of its first partner to the next family's. */
+  /**
+   * A far one: its first row, and the slots from that of its first partner to the next family's.
+   */
   private record Family(int row, int firstSlot, int endSlot) {}
 
   private final Frame owners;
   private final List<Family> families = new ArrayList<>();
-  private final IdentityHashMap<Operator<?>, Object> made = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Object> made = new IdentityHashMap<>();
   private final int[] starts;
   private int[] slots = {};
   private long[] positions = {};
   private int slotCount;
+  private final @Nullable NearPartners near;
+  private final int nearSlots;
+  private int @Nullable [] partnerRows;
 
   /** Throws {@code TOO_MANY_PAIRS}. */
   Families(Frame owners, Cells<ByPosition<BigDecimal>> partners) {
@@ -44,19 +55,26 @@ final class Families implements Parts.Values<Datum> {
     Scratch scratch = owners.scratch();
     long[] rows = scratch.and(partners.valid(), owners.real());
     starts = new int[scratch.rows() + 1];
+    near = NearPartners.of(scratch, partners, rows);
+    nearSlots = near == null ? 0 : near.slotCount;
+    slotCount = nearSlots;
     ByPosition<BigDecimal> last = null;
     int pairs = 0;
     int filled = 0;
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      Arrays.fill(starts, filled, row + 1, pairs);
+      filled = row + 1;
+      if (near != null && near.serve(row)) {
+        pairs = addPairs(pairs, near.firstSlot(row), near.endSlot(row));
+        continue;
+      }
       ByPosition<BigDecimal> own = partners.values().apply(row);
       // Equal partners that aren't the same object only take more slots.
       if (own != last) {
         addFamily(row, LocalPairs.NUMBERS.entries(own));
         last = own;
       }
-      Arrays.fill(starts, filled, row + 1, pairs);
-      filled = row + 1;
-      pairs = addPairs(pairs, families.getLast());
+      pairs = addPairs(pairs, families.getLast().firstSlot, families.getLast().endSlot);
     }
     Arrays.fill(starts, filled, starts.length, pairs);
   }
@@ -71,8 +89,8 @@ final class Families implements Parts.Values<Datum> {
     }
   }
 
-  private int addPairs(int before, Family family) {
-    int after = before + family.endSlot - family.firstSlot;
+  private int addPairs(int before, int firstSlot, int endSlot) {
+    int after = before + endSlot - firstSlot;
     if (after > MOST_PAIRS) {
       throw SpinecutException.invalid("TOO_MANY_PAIRS", "a few keys have too many pairs");
     }
@@ -81,7 +99,7 @@ final class Families implements Parts.Values<Datum> {
       slots = Arrays.copyOf(slots, 2 * after);
     }
     for (int pair = before; pair < after; pair++) {
-      slots[pair] = family.firstSlot + pair - before;
+      slots[pair] = firstSlot + pair - before;
     }
     return after;
   }
@@ -101,29 +119,79 @@ final class Families implements Parts.Values<Datum> {
   }
 
   long positionOf(int pair) {
-    return positions[slots[pair]];
+    int slot = slots[pair];
+    return near != null && slot < nearSlots
+        ? Nodes.positionOf(near.frame, near.rowBySlot[slot])
+        : positions[slot];
   }
 
-  /** What is made of a column of the owners. It outlasts each frame of the pairs. */
-  @SuppressWarnings("unchecked") // One column is always made into the same thing.
-  <T> T once(Operator<?> column, Supplier<T> maker) {
-    return (T) made.computeIfAbsent(column, _ -> maker.get());
+  boolean hasFarPartners() {
+    return !families.isEmpty();
   }
 
-  /** Each partner's value, from those that the owners have of all their partners. */
-  <V> List<@Nullable V> bySlot(Union<V> union, Operator<Cells<ByPosition<V>>> column) {
-    return once(
+  /** The frame of the near partners, unless there are none or none has a value. */
+  @Nullable Frame nearFrame(OfPartners<?> values) {
+    return near == null || near.frame.isRuledOut(values.own()) ? null : near.frame;
+  }
+
+  /** From the rows of that frame to the pairs whose partner is near. */
+  Transfer fromNearPartners(Frame pairs) {
+    NearPartners known = requireNonNull(near);
+    Scratch scratch = pairs.scratch();
+    long[] targets = pairs.real();
+    if (hasFarPartners()) {
+      targets = scratch.copy(targets);
+      scratch.retain(targets, pair -> slots[pair] < nearSlots);
+    }
+    return Transfer.byRow(
+        known.frame.scratch(), known.mask, scratch, targets, () -> partnerRows(known));
+  }
+
+  private int[] partnerRows(NearPartners known) {
+    if (partnerRows == null) {
+      partnerRows = new int[starts[starts.length - 1]];
+      for (int pair = 0; pair < partnerRows.length; pair++) {
+        partnerRows[pair] = slots[pair] < nearSlots ? known.rowBySlot[slots[pair]] : 0;
+      }
+    }
+    return partnerRows;
+  }
+
+  /** Each partner's value. */
+  <V> List<@Nullable V> bySlot(OfPartners<V> column) {
+    return this.<List<@Nullable V>>once(
         column,
         () -> {
-          List<@Nullable V> values = Cells.slots(slotCount);
-          Cells<ByPosition<V>> cells = slotCount == 0 ? Cells.none() : owners.get(column);
-          for (Family family : families) {
-            if (cells.get(family.row) instanceof ByPosition<V> own) {
-              align(family, union.entries(own), values);
+          List<@Nullable V> values = farValues(column);
+          if (near != null && nearFrame(column) instanceof Frame frame) {
+            Cells<V> cells = frame.get(column.own());
+            for (int slot = 0; slot < nearSlots; slot++) {
+              values.set(slot, cells.get(near.rowBySlot[slot]));
             }
           }
           return values;
         });
+  }
+
+  /** The same with null for the near partners. */
+  <V> List<@Nullable V> byFarSlot(OfPartners<V> column) {
+    return this.<List<@Nullable V>>once(column.carried(), () -> farValues(column));
+  }
+
+  /** What is made of a column outlasts each frame of the pairs. */
+  @SuppressWarnings("unchecked") // One key is always made into the same thing.
+  private <T> T once(Object key, Supplier<T> maker) {
+    return (T) made.computeIfAbsent(key, _ -> maker.get());
+  }
+
+  private <V> List<@Nullable V> farValues(OfPartners<V> column) {
+    List<@Nullable V> values = Cells.slots(slotCount);
+    for (Family family : families) {
+      if (owners.get(column.carried()).get(family.row) instanceof ByPosition<V> own) {
+        align(family, column.union().entries(own), values);
+      }
+    }
+    return values;
   }
 
   private <V> void align(Family family, List<Entry<V>> entries, List<@Nullable V> values) {

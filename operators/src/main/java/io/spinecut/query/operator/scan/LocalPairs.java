@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.ChosenTexts;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.column.Transfer;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.FieldMembers;
+import io.spinecut.query.operator.item.NumberCells;
 import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scan.ByPosition.Entry;
@@ -36,6 +40,15 @@ public final class LocalPairs {
 
   private static final byte[] EMPTY = {};
 
+  /**
+   * A value of the partners.
+   *
+   * @param own on each partner's row
+   * @param carried on each row, those of all its partners. It is made from {@code own}
+   */
+  public record OfPartners<V>(
+      Union<V> union, Operator<Cells<V>> own, Operator<Cells<ByPosition<V>>> carried) {}
+
   private final Parts<Datum> parts;
 
   public LocalPairs(Operator<Cells<ByPosition<BigDecimal>>> partners) {
@@ -60,7 +73,8 @@ public final class LocalPairs {
           Narrow positions = (Narrow) frame.get(Nodes.POSITION);
           return new Cells<>(
               cells.valid(),
-              row -> new Entry<>(positions.unscaled(row), cells.values().apply(row)));
+              row -> new Entry<>(positions.unscaled(row), cells.values().apply(row)),
+              new FieldMembers(frame, List.of()));
         });
   }
 
@@ -93,13 +107,13 @@ public final class LocalPairs {
     return null;
   }
 
-  /** Gives each pair its partner's value, from those that its row has of all its partners. */
-  public <V> Operator<Cells<V>> ofPartner(Union<V> union, Operator<Cells<ByPosition<V>>> input) {
+  /** Gives each pair its partner's value. */
+  public <V> Operator<Cells<V>> ofPartner(OfPartners<V> input) {
     return onPairs(
         "partner's",
-        input,
+        input.carried,
         (frame, families) -> {
-          List<@Nullable V> values = families.bySlot(union, input);
+          List<@Nullable V> values = families.bySlot(input);
           int[] slots = families.slots();
           return new Cells<>(
               families.having(frame, values), pair -> requireNonNull(values.get(slots[pair])));
@@ -107,55 +121,80 @@ public final class LocalPairs {
   }
 
   /** The same, with no object for each pair. */
-  public Operator<Numbers> numbersOfPartner(Operator<Cells<ByPosition<BigDecimal>>> input) {
+  public Operator<Numbers> numbersOfPartner(OfPartners<BigDecimal> input) {
     return onPairs(
         "partner's number",
-        input,
+        input.carried,
         (frame, families) -> {
-          List<@Nullable BigDecimal> values = families.bySlot(NUMBERS, input);
-          int[] slots = families.slots();
-          Scratch scratch = frame.scratch();
-          long[] valid = families.having(frame, values);
-          Numbers gathered =
-              NumberMath.gather(Numbers.none(scratch), values, valid, pair -> ~slots[pair]);
-          return gathered != null
-              ? gathered
-              : NumberMath.compute(scratch, valid, pair -> values.get(slots[pair]));
+          if (!(families.nearFrame(input) instanceof Frame near)) {
+            return numbersOfFarPartner(frame, families, input);
+          }
+          Numbers own = NumberCells.numbersOf(near.scratch(), near.get(input.own));
+          Numbers moved = families.fromNearPartners(frame).of(own);
+          return families.hasFarPartners()
+              ? NumberMath.choose(moved.valid(), moved, numbersOfFarPartner(frame, families, input))
+              : moved;
         });
   }
 
-  /** The same for strings, with "" where there is none. */
-  public Operator<Texts> textsOfPartner(Operator<Cells<ByPosition<byte[]>>> input) {
+  private static Numbers numbersOfFarPartner(
+      Frame frame, Families families, OfPartners<BigDecimal> input) {
+    List<@Nullable BigDecimal> values = families.byFarSlot(input);
+    int[] slots = families.slots();
+    Scratch scratch = frame.scratch();
+    long[] valid = families.having(frame, values);
+    Numbers gathered =
+        NumberMath.gather(Numbers.none(scratch), values, valid, pair -> ~slots[pair]);
+    return gathered != null
+        ? gathered
+        : NumberMath.compute(scratch, valid, pair -> values.get(slots[pair]));
+  }
+
+  /** The same for the {@linkplain AsBytes#bytes bytes} of some strings, with "" for none. */
+  public Operator<Texts> textsOfPartner(Operator<Texts> texts, OfPartners<byte[]> bytes) {
     return onPairs(
         "partner's string",
-        input,
+        bytes.carried,
         (frame, families) -> {
-          List<byte @Nullable []> values = families.bySlot(STRINGS, input);
+          List<byte @Nullable []> values = families.byFarSlot(bytes);
           int[] slots = families.slots();
-          return Texts.computed(
-              frame.scratch(), pair -> requireNonNullElse(values.get(slots[pair]), EMPTY));
+          Texts far =
+              Texts.computed(
+                  frame.scratch(), pair -> requireNonNullElse(values.get(slots[pair]), EMPTY));
+          return families.nearFrame(bytes) instanceof Frame near
+              ? moved(near, texts, bytes.own, families.fromNearPartners(frame), frame, far)
+              : far;
         });
   }
 
-  /** Gives each pair the string of the row that it is a part of, which is read only once. */
-  public Operator<Texts> textsOfStart(Operator<Cells<byte[]>> input) {
+  /** Gives each pair the string of the row that it is a part of, where that has the bytes. */
+  public Operator<Texts> textsOfStart(Operator<Texts> texts, Operator<Cells<byte[]>> bytes) {
     return onPairs(
         "owner's string",
-        input,
-        (frame, families) -> {
+        bytes,
+        (frame, _) -> {
           Parts.Split<Datum> split = frame.get(parts);
-          byte[][] known = families.once(input, () -> new byte[split.size()][]);
-          return Texts.computed(
-              frame.scratch(),
-              pair -> {
-                int row = split.owner(pair);
-                int first = split.start(row);
-                if (known[first] == null) {
-                  known[first] = requireNonNullElse(split.owners().get(input).get(row), EMPTY);
-                }
-                return known[first];
-              });
+          Frame owners = split.owners();
+          Scratch scratch = frame.scratch();
+          Transfer down =
+              Transfer.byRow(
+                  owners.scratch(), owners.real(), scratch, frame.real(), split::ownerByPart);
+          return moved(owners, texts, bytes, down, frame, Texts.constant(scratch, EMPTY));
         });
+  }
+
+  /** The strings of the sources that have the bytes, and on the other pairs some others. */
+  private static Texts moved(
+      Frame sources,
+      Operator<Texts> texts,
+      Operator<Cells<byte[]>> bytes,
+      Transfer transfer,
+      Frame pairs,
+      Texts others) {
+    long[] targets = transfer.targetsOf(sources.get(bytes).valid());
+    return pairs.scratch().isEmpty(targets)
+        ? others
+        : new ChosenTexts(pairs.scratch(), targets, transfer.of(sources.get(texts)), others);
   }
 
   private <C> Operator<C> onPairs(

@@ -1,10 +1,12 @@
 package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Limbs;
 import io.spinecut.query.column.Members;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Transfer;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Combiner;
@@ -64,6 +66,10 @@ public final class PartColumns {
           }
           if (cells.values() instanceof NumberCells(Narrow numbers)
               && !frame.scratch().isEmpty(rows)) {
+            if (numbers.isConstant()) {
+              return ofNumbers(
+                  Narrow.constant(frame.scratch(), rows, numbers.constantValue(), numbers.scale()));
+            }
             long[] own = numbers.values();
             long[] values = frame.scratch().longs();
             for (int part = 0; part < split.size(); part++) {
@@ -71,6 +77,16 @@ public final class PartColumns {
             }
             return ofNumbers(
                 Narrow.of(frame.scratch(), rows, values, numbers.scale(), numbers.bound()));
+          }
+          if (cells.values() instanceof NumberCells(Limbs limbs)) {
+            Transfer down =
+                Transfer.byRow(
+                    split.owners().scratch(),
+                    cells.valid(),
+                    frame.scratch(),
+                    rows,
+                    split::ownerByPart);
+            return ofNumbers(down.of(limbs));
           }
           return new Cells<>(rows, part -> cells.values().apply(split.owner(part)));
         });

@@ -23,7 +23,7 @@ final class FilterSize extends Sink<Integer> {
   private static final double EXCHANGE_A_ROW = 1_500;
   private static final double GATHER_A_KEY = 20;
   private static final double TAKE_A_TABLES_BYTE = 20;
-  private static final double FIND_IMPOSTORS = 60_000_000;
+  private static final double FIND_FALSE_POSITIVES = 60_000_000;
   private static final double SIFT_A_ROW = 300;
 
   /**
@@ -83,7 +83,7 @@ final class FilterSize extends Sink<Integer> {
   /** The largest set that every worker had better take in, than sift its share of the others. */
   long bytesWorthSending(Frame frame) {
     double share = SmallSide.SPACING * frame.get(others).get(0).doubleValue() / frame.workers();
-    return (long) ((FIND_IMPOSTORS + SIFT_A_ROW * share) / TAKE_A_TABLES_BYTE);
+    return (long) ((FIND_FALSE_POSITIVES + SIFT_A_ROW * share) / TAKE_A_TABLES_BYTE);
   }
 
   @Override

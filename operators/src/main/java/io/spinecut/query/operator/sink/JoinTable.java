@@ -202,8 +202,8 @@ public final class JoinTable extends Partitioned {
   /** Has the joins whose order a plan doesn't see list their pairs in any. */
   public static void dropUnseenOrders(Output plan) {
     Set<Operator<?>> read = reach(plan.roots(), new HashMap<>());
-    // A plan that hopes leaves it to another to say where a check fails.
-    List<Operator<?>> shown = plan.hopeful() ? plan.resultRoots() : plan.roots();
+    // A plan that speculates leaves it to another to say where a check fails.
+    List<Operator<?>> shown = plan.speculative() ? plan.resultRoots() : plan.roots();
     Set<RowSource> ordered = new HashSet<>();
     Stream.concat(
             shown.stream().filter(it -> !(it instanceof Sink)),

@@ -54,6 +54,10 @@ final class NumberedMembers {
   }
 
   boolean areShort(int characters) {
+    return areShort(found, characters);
+  }
+
+  static boolean areShort(List<Members.Found> found, int characters) {
     return found.stream()
         .allMatch(it -> ((FieldMembers) it.source()).areShort(it.rows(), characters));
   }

@@ -2,13 +2,13 @@ package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Members;
-import io.spinecut.query.column.Transfer;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Forest;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.operator.item.Holdings;
 import io.spinecut.query.operator.item.OwnedRows;
 import io.spinecut.query.operator.item.ScannedCells;
 import io.spinecut.query.operator.order.ItemSet;
@@ -36,25 +36,6 @@ public final class SetMatches {
     void settle(Scratch scratch, long[] rows, long[] met) {
       Bits.or(rows, settled, scratch.rows());
       Bits.or(met, meeting, scratch.rows());
-    }
-  }
-
-  /**
-   * Some rows, and by row the <i>holder</i> whose set it has. That is the row itself or one above
-   * it, whose members are all in the tile.
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Holdings(long[] rows, int[] holderOf, Scratch ofHolders, OwnedRows holders) {
-    static Holdings of(Scratch scratch, Cells<?> sets, long[] rows) {
-      if (!(sets.members()
-          instanceof Members.Shared(Transfer down, Scratch above, Cells<?> given))) {
-        OwnedRows own = OwnedRows.of(scratch, sets.on(rows));
-        return new Holdings(own.owners(), scratch.counting(scratch.rows()), scratch, own);
-      }
-      Holdings higher = of(above, given, above.and(down.sourcesOf(rows), given.valid()));
-      long[] served = scratch.and(rows, down.targetsOf(higher.rows));
-      return new Holdings(
-          served, down.of(higher.holderOf, served), higher.ofHolders, higher.holders);
     }
   }
 
@@ -128,11 +109,11 @@ public final class SetMatches {
       return;
     }
     Holdings holdings = Holdings.of(scratch, seen, askers.owners());
-    if (!scratch.isEmpty(holdings.rows)) {
-      Sweep sweep = new Sweep(scratch, askers, holdings.ofHolders, holdings.holders);
+    if (!scratch.isEmpty(holdings.rows())) {
+      Sweep sweep = new Sweep(scratch, askers, holdings.ofHolders(), holdings.holders());
       sweep.holderByHolder(holdings);
       if (sweep.fits(ItemSet.MAX_ITEMS, ItemSet.MAX_CHARACTERS)) {
-        into.settle(scratch, holdings.rows, sweep.met);
+        into.settle(scratch, holdings.rows(), sweep.met);
       }
     } else if (seen.values() instanceof ScannedCells<ValueSet> scan
         && scan.shape().scratch().equals(scratch)
@@ -213,18 +194,20 @@ public final class SetMatches {
 
     /** A mark is one more than the last holder that has the value. */
     void holderByHolder(Holdings holdings) {
-      Scratch above = holdings.ofHolders;
+      Scratch above = holdings.ofHolders();
       int[] lastAsker = above.ints();
       Arrays.fill(lastAsker, 0, above.rows(), -1);
       int[] askers = scratch.ints();
       int[] earlier = scratch.ints();
-      for (int at = 0, count = Bits.list(holdings.rows, scratch.rows(), askers); at < count; at++) {
-        int holder = holdings.holderOf[askers[at]];
+      for (int at = 0, count = Bits.list(holdings.rows(), scratch.rows(), askers);
+          at < count;
+          at++) {
+        int holder = holdings.holderOf()[askers[at]];
         earlier[at] = lastAsker[holder];
         lastAsker[holder] = at;
       }
       int[] holders = above.ints();
-      int count = Bits.list(holdings.holders.owners(), above.rows(), holders);
+      int count = Bits.list(holdings.holders().owners(), above.rows(), holders);
       for (int next = 0; next < count; next++) {
         int holder = holders[next];
         int seen = give(holder, holder + 1);

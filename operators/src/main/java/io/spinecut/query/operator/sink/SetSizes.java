@@ -7,13 +7,16 @@ import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.operator.item.FieldMembers;
 import io.spinecut.query.operator.item.OwnedRows;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.order.ValueSet;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
+import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the values of sets from their {@link Members}, which it numbers as a grouping does. Which
@@ -36,22 +39,62 @@ public final class SetSizes {
     if (scratch.isEmpty(members.owners())) {
       return Numbers.none(scratch);
     }
-    GroupTable table = new GroupTable(1, new int[0]);
-    NumberedMembers numbered = new NumberedMembers(scratch, members.found(), table);
-    return count(scratch, members.owners(), numbered, table.size()) instanceof Narrow sizes
+    Numbers counted =
+        members.found().size() == 1 && countInRuns(scratch, members) instanceof Numbers inRuns
+            ? inRuns
+            : countByLists(scratch, members);
+    return counted instanceof Narrow sizes
             && sizes.bound() <= ItemSet.MAX_ITEMS
-            && numbered.areShort((int) (ItemSet.MAX_CHARACTERS / Math.max(1, sizes.bound())))
+            && NumberedMembers.areShort(
+                members.found(), (int) (ItemSet.MAX_CHARACTERS / Math.max(1, sizes.bound())))
         ? sizes
         : Numbers.none(scratch);
   }
 
-  private static Numbers count(Scratch scratch, long[] rows, NumberedMembers members, int bound) {
+  /** For members of one source. Null unless those of each owner come together, as in records. */
+  private static @Nullable Numbers countInRuns(Scratch scratch, OwnedRows members) {
+    Members.Found found = members.found().getFirst();
+    var source = (FieldMembers) found.source();
+    RowKeys keys = new RowKeys(source.frame(), source.fields(), found.rows());
+    int[] rows = keys.rows();
+    int[] owners = found.owners();
+    for (int at = 1; at < keys.count(); at++) {
+      if (owners[rows[at]] < owners[rows[at - 1]]) {
+        return null;
+      }
+    }
+    ValueCodes values = ValueCodes.of(source, found.rows(), keys);
+    int[] codes = values.codes();
+    int[] latestOwner = noOwners(values.bound());
+    int[] sizes = scratch.ints();
+    Arrays.fill(sizes, 0, scratch.rows(), 0);
+    for (int at = 0, previous = -1, size = 0; at < keys.count(); at++) {
+      int owner = owners[rows[at]];
+      // Neither a new owner nor a repeated value can be predicted, so nothing branches on them.
+      size &= owner - previous - 1 >> 31;
+      size += latestOwner[codes[at]] - owner >>> 31;
+      latestOwner[codes[at]] = owner;
+      sizes[owner] = size;
+      previous = owner;
+    }
+    return NumberMath.counts(scratch, members.owners(), row -> sizes[row]);
+  }
+
+  private static int[] noOwners(int values) {
+    Heap.expect((long) Integer.BYTES * values);
+    int[] owners = new int[values];
+    Arrays.fill(owners, -1);
+    return owners;
+  }
+
+  private static Numbers countByLists(Scratch scratch, OwnedRows owned) {
+    GroupTable table = new GroupTable(1, new int[0]);
+    NumberedMembers members = new NumberedMembers(scratch, owned.found(), table);
     int[] values = members.values;
-    int[] latestOwner = new int[bound];
-    Arrays.fill(latestOwner, -1);
+    int[] latestOwner = noOwners(table.size());
     return NumberMath.counts(
         scratch,
-        rows,
+        owned.owners(),
         row -> {
           int size = 0;
           for (int at = members.last[row]; at >= 0; at = members.earlier[at]) {

@@ -151,13 +151,13 @@ public final class SmallSide {
                 frame -> withholds(frame, table)));
     // No index is asked here, since it might rule out rows that a later pass looks at.
     Operator<long[]> passing = mayMatch(Logic.and(isFar, asking), keys);
-    Operator<long[]> isImpostor =
-        Grouping.contains(new Impostors(new Grouping(passing, keys, List.of()), table), keys);
+    Operator<long[]> isFalsePositive =
+        Grouping.contains(new FalsePositives(new Grouping(passing, keys, List.of()), table), keys);
     Operator<long[]> exactly = table.contains(keys);
     return Filter.of(
         "is a key",
         FieldReader.forms(keys),
-        FieldReader.inputs(keys, exactly, isImpostor, isFar, filter),
+        FieldReader.inputs(keys, exactly, isFalsePositive, isFar, filter),
         Support.ANYWHERE,
         frame -> isRuledOut(frame, column),
         (frame, rows) -> {
@@ -168,7 +168,7 @@ public final class SmallSide {
             frame.retain(exactly, rows);
           } else {
             retainByKeys(frame, keys, rows);
-            Bits.andNot(rows, frame.among(rows, isImpostor), rows, frame.scratch().rows());
+            Bits.andNot(rows, frame.among(rows, isFalsePositive), rows, frame.scratch().rows());
           }
         });
   }
@@ -178,7 +178,7 @@ public final class SmallSide {
         && frame.withholdIfOver(table, filter.size.bytesWorthSending(frame))) {
       return true;
     }
-    // This gathers one that can be sent, so that no round looks for impostors.
+    // This gathers one that can be sent, so that no round looks for false positives.
     var _ = frame.get(table);
     return false;
   }

@@ -78,13 +78,13 @@ public final class Compilation {
   private final AnswerForm form;
   private final SetPlan sets;
   private final Guarding guarding;
-  private final Scrutiny scrutiny;
+  private final ExactChecks exactChecks;
   private final boolean expanded;
   private final boolean namesDocuments;
   private final List<Output.Check> checks = new ArrayList<>();
   private boolean lacksRows;
   private boolean gathersByKey;
-  private boolean hasHoped;
+  private boolean hasSpeculated;
   private boolean hasLookedUp;
   private int tables;
   private int rechecks;
@@ -99,8 +99,8 @@ public final class Compilation {
 
   private boolean isTrying;
 
-  /** Those of the join under scrutiny, once it has made them. */
-  private @Nullable List<Output.Check> scrutinized;
+  /** Those of the join that is checked exactly, once it has made them. */
+  private @Nullable List<Output.Check> exactJoinChecks;
 
   private final List<JoinTable> sides = new ArrayList<>();
   private final List<Ordinal> ordinals = new ArrayList<>();
@@ -115,11 +115,11 @@ public final class Compilation {
       AnswerForm form,
       SetPlan sets,
       Guarding guarding,
-      Scrutiny scrutiny,
+      ExactChecks exactChecks,
       boolean expanded,
       Program plan) {
     this.namesDocuments = plan.namesDocuments();
-    this.scrutiny = scrutiny;
+    this.exactChecks = exactChecks;
     this.arguments = arguments;
     this.profile = expanded ? new ExpandedProfile(profile) : profile;
     this.form = form;
@@ -226,8 +226,8 @@ public final class Compilation {
     guards += rechecking == 0 ? 1 : 0;
   }
 
-  boolean scrutinizesTest() {
-    return scrutiny.tests().contains(guards);
+  boolean isExactTest() {
+    return exactChecks.tests().contains(guards);
   }
 
   boolean showsWholeValues() {
@@ -256,11 +256,13 @@ public final class Compilation {
    * Whether joins take a named member to have one value, and look for errors on rows without a
    * match too. That saves exchanges, and if any check fails the query runs again without it.
    */
-  public boolean hopes() {
+  public boolean speculates() {
     return sets.isInPlace();
   }
 
-  /** Whether to hope that rows have at most one match among others, as in a smaller document. */
+  /**
+   * Whether to speculate that rows have at most one match among others, as in a smaller document.
+   */
   boolean choosesToLookUp(Mask rows, Mask others) {
     if (sets != SetPlan.IN_PLACE || rows.documents().isAll()) {
       return false;
@@ -277,13 +279,13 @@ public final class Compilation {
   }
 
   /** The same, for a join that is about to be made. */
-  boolean choosesToHope() {
-    hasHoped = !choosesToGatherByKey();
-    return hasHoped;
+  boolean choosesToSpeculate() {
+    hasSpeculated = !choosesToGatherByKey();
+    return hasSpeculated;
   }
 
-  public boolean hasHoped() {
-    return hasHoped;
+  public boolean hasSpeculated() {
+    return hasSpeculated;
   }
 
   /** A number for a join's table that no other has. */
@@ -525,16 +527,16 @@ public final class Compilation {
    * says if any of those fails. Where the plan has no room for that they stay, but in doubt.
    */
   public void recheck(int kept, Consumer<Mask> closer) {
-    if (kept == checks.size() || isTrying || scrutinized != null) {
+    if (kept == checks.size() || isTrying || exactJoinChecks != null) {
       return;
     }
     int around = rechecking;
     rechecking = around == 0 ? ++joins : around;
     try {
-      if (around == 0 && rechecking == scrutiny.join()) {
+      if (around == 0 && rechecking == exactChecks.join()) {
         rechecks = 0;
         var _ = replace(kept, _ -> closer.accept(Mask.ALL), Integer.MAX_VALUE);
-        scrutinized = List.copyOf(checks.subList(kept, checks.size()));
+        exactJoinChecks = List.copyOf(checks.subList(kept, checks.size()));
       } else if (!hasRoomToRecheck(around) || !replace(kept, closer, TALLEST_RECHECK)) {
         checks
             .subList(kept, checks.size())
@@ -546,8 +548,8 @@ public final class Compilation {
   }
 
   private boolean hasRoomToRecheck(int around) {
-    boolean isScrutinized = around != 0 && around == scrutiny.join();
-    return (guarding == Guarding.EXACT || isScrutinized) && ++rechecks <= MOST_RECHECKS;
+    boolean isExactJoin = around != 0 && around == exactChecks.join();
+    return (guarding == Guarding.EXACT || isExactJoin) && ++rechecks <= MOST_RECHECKS;
   }
 
   /** False if the checks stay, since the others are refused or too tall. */
@@ -571,6 +573,6 @@ public final class Compilation {
   }
 
   public List<Output.Check> checks() {
-    return scrutinized == null ? List.copyOf(checks) : scrutinized;
+    return exactJoinChecks == null ? List.copyOf(checks) : exactJoinChecks;
   }
 }

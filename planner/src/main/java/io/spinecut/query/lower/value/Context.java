@@ -66,7 +66,9 @@ public record Context(
     if (route.hasJoin()) {
       return at(
           focus.enter(wanted, route),
-          live.isNone() ? live : compilation.hopes() ? route.candidates(live) : route.forward(live),
+          live.isNone()
+              ? live
+              : compilation.speculates() ? route.candidates(live) : route.forward(live),
           route.candidates(wanted),
           Crossing.ending(route) instanceof Crossing join ? join.targets().grouping : null);
     }
@@ -205,7 +207,7 @@ public record Context(
   /**
    * The rows that need their whole string values, where those of all the wanted ones overlap too
    * much. Only the nodes in hand, and others of their name, wait for every guard: their fields are
-   * many, and wait only in a test under {@link Scrutiny}.
+   * many, and wait only in a test that {@link ExactChecks} lists.
    */
   Mask essential() {
     boolean inHand =
@@ -213,7 +215,7 @@ public record Context(
             || variables.values().stream().anyMatch(it -> focus.isOnRowsOf(it.focus));
     boolean mayNest =
         focus.around() instanceof Context outer && outer.wanted.labels().equals(wanted.labels());
-    return (inHand || mayNest || compilation.scrutinizesTest())
+    return (inHand || mayNest || compilation.isExactTest())
             && compilation.guarding() == Guarding.SHORT_GUARDS
         ? wanted.and(live)
         : wanted;

@@ -181,7 +181,7 @@ public final class DistinctValues {
     Value atoms = InstantKeys.toCount(context, spelled);
     Amounts ofGroups =
         atoms instanceof Members members
-            ? GroupMembers.countDistinct(context, hoped(context, members))
+            ? GroupMembers.countDistinct(context, assumedSingle(context, members))
             : null;
     if (ofGroups != null) {
       return ofGroups;
@@ -208,15 +208,15 @@ public final class DistinctValues {
 
   /**
    * A named field that members share, such as {@code ../title}, as one value, in a plan that
-   * {@linkplain Compilation#hopes hopes}. That takes no set.
+   * {@linkplain Compilation#speculates speculates}. That takes no set.
    */
-  private static Members hoped(Context context, Members members) {
+  private static Members assumedSingle(Context context, Members members) {
     Context rows = members.enter(context);
     if (members.body() instanceof Each each
         && rows.isInDocument()
         && Singles.isAtMostOne(each.body())
         && isSharedField(each.over().route())
-        && context.compilation().choosesToHope()) {
+        && context.compilation().choosesToSpeculate()) {
       Equijoin.requireOne(rows, each);
       return members.with(Singles.anyOne(rows, each));
     }

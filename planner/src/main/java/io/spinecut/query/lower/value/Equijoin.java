@@ -134,9 +134,9 @@ public final class Equijoin {
 
   /** The matches of each left row. Some keys may come before the right rows' natural order. */
   public Value.Nodes matches(List<SortKey> order) {
-    boolean hopes = left.compilation().choosesToHope();
-    if (!lefts.stream().allMatch(it -> isSingle(left, it, hopes))
-        || !rights.stream().allMatch(it -> isSingle(right, it, hopes))) {
+    boolean speculates = left.compilation().choosesToSpeculate();
+    if (!lefts.stream().allMatch(it -> isSingle(left, it, speculates))
+        || !rights.stream().allMatch(it -> isSingle(right, it, speculates))) {
       return new Value.Nodes(throughPairs(order).route(), null);
     }
     double ways = lefts.stream().mapToDouble(it -> it.values.size()).reduce(1, (a, b) -> a * b);
@@ -156,7 +156,7 @@ public final class Equijoin {
     }
     KeyedRows own = KeyParts.keyed(left, List.of(), ofLeft, leftOwner);
     KeyedRows others = KeyParts.keyed(right, order, ofRight, rightOwner);
-    if (!hopes || !left.isInDocument() || !right.isInDocument()) {
+    if (!speculates || !left.isInDocument() || !right.isInDocument()) {
       return new Value.Nodes(new KeyLookup(own, others).route(), null);
     }
     KeySlices slices = own.slices(others);
@@ -223,10 +223,10 @@ public final class Equijoin {
         Mask.of(small.mayMatch(first.mayOccur(small).and(kept).operator(), side.fields())));
   }
 
-  private static boolean isSingle(Context rows, Cases cases, boolean hopes) {
-    return (hopes || cases.values.size() <= 1)
+  private static boolean isSingle(Context rows, Cases cases, boolean speculates) {
+    return (speculates || cases.values.size() <= 1)
         && cases.values.stream()
-            .allMatch(it -> Singles.isAtMostOne(it) || (hopes && isLikelyOne(rows, it)));
+            .allMatch(it -> Singles.isAtMostOne(it) || (speculates && isLikelyOne(rows, it)));
   }
 
   /** Whether it is a value of a named child or member, of which there are seldom two. */
@@ -249,7 +249,7 @@ public final class Equijoin {
                 || !levels.get(at).labels().meets(ITEMS));
   }
 
-  /** Has the query run again, without hoping, if a wanted row has several items. */
+  /** Has the query run again, without speculation, if a wanted row has several items. */
   static void requireOne(Context rows, Value items) {
     rows.compilation()
         .check(

@@ -24,7 +24,10 @@ import java.util.List;
 public final class Flattening {
   private final List<Flat> parts = new ArrayList<>();
 
-  /** Whether it has met a list of several items for each row. A plan must not hope to list that. */
+  /**
+   * Whether it has met a list of several items for each row. A plan must not speculate on listing
+   * that.
+   */
   private boolean interleaves;
 
   private Flattening() {}
@@ -81,10 +84,10 @@ public final class Flattening {
                   nodes,
                   Borrowed.node(context, nodes)));
       case Nodes nodes
-          when !interleaves && PairedNodes.hopedOne(context, nodes) instanceof Nodes one ->
+          when !interleaves && PairedNodes.assumedOne(context, nodes) instanceof Nodes one ->
           add(context, order, one, backward);
       case Each(Nodes over, Value body)
-          when !interleaves && PairedNodes.hopedOne(context, over) instanceof Nodes one ->
+          when !interleaves && PairedNodes.assumedOne(context, over) instanceof Nodes one ->
           add(context, order, new Each(one, body), backward);
       case Nodes nodes -> add(context, order, new Each(nodes, nodes.each()), backward);
       case Each each when context.wanted().isNone() && !each.leadsNowhere() ->

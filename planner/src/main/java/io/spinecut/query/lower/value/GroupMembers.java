@@ -307,7 +307,7 @@ public final class GroupMembers {
       body = inner;
     }
     if (body instanceof Each(Nodes over, Value inner)) {
-      if (PairedNodes.hopedOne(rows, over) instanceof Nodes one) {
+      if (PairedNodes.assumedOne(rows, over) instanceof Nodes one) {
         return flatten(rows, keys, new Each(one, inner));
       }
       if (PairedNodes.of(rows, over) instanceof PairedNodes pairs) {

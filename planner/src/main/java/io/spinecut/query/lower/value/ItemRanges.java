@@ -27,10 +27,10 @@ public record ItemRanges(Context context, Context owner, OuterSequence.Item item
 
   /**
    * The items' rows. Only those in a live row's range can fail, but like a join it first
-   * {@linkplain Compilation#hopes hopes} that none does.
+   * {@linkplain Compilation#speculates speculates} that none does.
    */
   public Context itemRows() {
-    if (context.compilation().choosesToHope() || isEmpty()) {
+    if (context.compilation().choosesToSpeculate() || isEmpty()) {
       return item.rows().liveOnly(Mask.of(!isEmpty()));
     }
     ClassRows items = items(List.of());

@@ -42,7 +42,7 @@ public final class KeyLookup implements Crossing {
    * where it is. Null for any others. If a key is repeated, no row is read, and the query runs
    * again.
    */
-  public static Value.@Nullable Nodes hopedOne(Value.Nodes matches) {
+  public static Value.@Nullable Nodes assumedOne(Value.Nodes matches) {
     Route route = matches.route();
     int at = route.functionalPrefix();
     if (!(route.links().get(at) instanceof Link.Joined(KeyLookup join))
@@ -74,17 +74,17 @@ public final class KeyLookup implements Crossing {
   }
 
   /**
-   * For targets of which no two have one key. Like any join, it first {@linkplain Compilation#hopes
-   * hopes}.
+   * For targets of which no two have one key. Like any join, it first {@linkplain
+   * Compilation#speculates speculates}.
    */
   static KeyLookup toOne(KeyedRows from, KeyedRows to) {
-    var _ = from.rows().compilation().choosesToHope();
+    var _ = from.rows().compilation().choosesToSpeculate();
     return new KeyLookup(from, to, true);
   }
 
   /** The same matches, with a row for each pair. */
   PairedNodes pairs() {
-    var _ = from.rows().compilation().choosesToHope();
+    var _ = from.rows().compilation().choosesToSpeculate();
     return Objects.requireNonNull(PairedNodes.of(from.rows(), new Value.Nodes(route(), null)));
   }
 

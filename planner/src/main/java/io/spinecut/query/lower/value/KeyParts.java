@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /**
  * One side of one equality, as a part of the key for each type. The census knows a name's types
  * only for the whole document, so most of several cases seldom occur. The plan {@linkplain
- * Compilation#hopes hopes} that no row is in two that do.
+ * Compilation#speculates speculates} that no row is in two that do.
  */
 final class KeyParts {
   private final Context rows;

@@ -54,7 +54,8 @@ public final class LocalJoin {
     this.route = route;
     partners = starts.enter(new Value.Nodes(route, null));
     pairs =
-        new LocalPairs(ofPartners(LocalPairs.NUMBERS, Carrying.ofNumbers(Amounts.ONE.operator())));
+        new LocalPairs(
+            ofPartners(LocalPairs.NUMBERS, Carrying.ofNumbers(Amounts.ONE.operator())).carried());
     parts = new PartRows(pairs.parts(), starts.wanted());
     rows = starts.enter(parts);
   }
@@ -68,7 +69,7 @@ public final class LocalJoin {
         || nodes.route().hasJoin()) {
       return value;
     }
-    var _ = context.compilation().choosesToHope();
+    var _ = context.compilation().choosesToSpeculate();
     var join = new LocalJoin(context, nodes.route());
     return nodes.along(
         new ThroughPairs(
@@ -84,10 +85,12 @@ public final class LocalJoin {
     return route.anyLink(it -> it instanceof Link.Joined(Hop _));
   }
 
-  private <V> Operator<Cells<ByPosition<V>>> ofPartners(
+  private <V> LocalPairs.OfPartners<V> ofPartners(
       ByPosition.Union<V> union, Operator<Cells<V>> values) {
-    var own = LocalPairs.positioned(Carrying.where(partners.wanted().operator(), values));
-    return Carrying.where(starts.wanted().operator(), route.backward(new Carried<>(union), own));
+    var own = Carrying.where(partners.wanted().operator(), values);
+    var carried = route.backward(new Carried<>(union), LocalPairs.positioned(own));
+    return new LocalPairs.OfPartners<>(
+        union, own, Carrying.where(starts.wanted().operator(), carried));
   }
 
   /** One of the four relations between the pairs and their two rows. */
@@ -155,8 +158,8 @@ public final class LocalJoin {
     public Operator<Texts> text(Mask targets, Operator<Texts> text) {
       var bytes = AsBytes.bytes(targets.operator(), text);
       return switch (way) {
-        case TO_START -> pairs.textsOfStart(bytes);
-        case TO_PARTNER -> pairs.textsOfPartner(ofPartners(LocalPairs.STRINGS, bytes));
+        case TO_START -> pairs.textsOfStart(text, bytes);
+        case TO_PARTNER -> pairs.textsOfPartner(text, ofPartners(LocalPairs.STRINGS, bytes));
         case TO_PAIRS, FROM_PARTNER -> Crossing.super.text(targets, text);
       };
     }
@@ -167,7 +170,7 @@ public final class LocalJoin {
       return switch (way) {
         case TO_PAIRS -> parts.carry(combiner, values);
         case TO_START -> PartColumns.fromOwner(parts.parts(), values);
-        case TO_PARTNER -> pairs.ofPartner(union, ofPartners(union, values));
+        case TO_PARTNER -> pairs.ofPartner(ofPartners(union, values));
         case FROM_PARTNER ->
             LocalPairs.own(union, route.spread(new Carried<>(union), pairs.byPartner(values)));
       };

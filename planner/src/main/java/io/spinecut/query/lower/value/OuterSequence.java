@@ -70,10 +70,10 @@ public record OuterSequence(Context owner, Value items) {
 
   /**
    * Some rows inside an owner, which can fail only if it has live ones among some others too. Like
-   * a join, it first {@linkplain Compilation#hopes hopes} that none does.
+   * a join, it first {@linkplain Compilation#speculates speculates} that none does.
    */
   public static Context liveIfMet(Context owner, Context rows, Context others) {
-    if (rows.compilation().choosesToHope()) {
+    if (rows.compilation().choosesToSpeculate()) {
       return rows;
     }
     return rows.liveOnly(

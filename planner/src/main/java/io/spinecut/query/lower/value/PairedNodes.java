@@ -84,13 +84,13 @@ public final class PairedNodes {
 
   /**
    * A named child of a join's one node, as at most one, in a plan that {@linkplain
-   * Compilation#hopes hopes}. That saves joining again. Null for any other nodes.
+   * Compilation#speculates speculates}. That saves joining again. Null for any other nodes.
    */
-  static Value.@Nullable Nodes hopedOne(Context context, Value.Nodes nodes) {
+  static Value.@Nullable Nodes assumedOne(Context context, Value.Nodes nodes) {
     Route route = nodes.route();
     if (!route.hasJoin()
         || route.isFunctional()
-        || !context.compilation().hopes()
+        || !context.compilation().speculates()
         || !route.from(route.functionalPrefix()).isDownByLevels()
         || !Equijoin.areNamed(route)) {
       return null;

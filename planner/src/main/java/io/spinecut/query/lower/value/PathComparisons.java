@@ -101,7 +101,7 @@ final class PathComparisons {
     if (crowded == null) {
       return null;
     }
-    if (PairedNodes.hopedOne(context, over) != null) {
+    if (PairedNodes.assumedOne(context, over) != null) {
       return compare(relation, left, new Side(only(right), false));
     }
     Side several = new Side(new Each(over.along(over.route().keep(crowded)), body), true);

@@ -36,7 +36,8 @@ public enum SetPlan {
   /**
    * The same, but a join counts every key before it lists pairs, and always has them in order. It
    * takes rows with many keys, and totals keys of mixed types by cases. A query comes to it if it
-   * meets either, if a sample has missed a hot key, or if it hopes, fails and has no other plan.
+   * meets either, if a sample has missed a hot key, or if it speculates, fails and has no other
+   * plan.
    */
   public SetPlan withCarefulPairs() {
     return isInPlace()
