@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.spinecut</groupId>
   <artifactId>spinecut</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>Exact queries over XML and JSON documents of any size and depth.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.spinecut</groupId>
     <artifactId>spinecut</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>spinecut-client</artifactId>
   <description>The Java client of the HTTP API.</description>

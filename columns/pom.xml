@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.spinecut</groupId>
     <artifactId>spinecut</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>spinecut-columns</artifactId>
   <description>A tile's columns of numbers and text, and the kernels that work on them.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.spinecut</groupId>
     <artifactId>spinecut</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>spinecut-formats</artifactId>
   <description>XML and JSON to tokens and back.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.spinecut</groupId>
     <artifactId>spinecut</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>spinecut-query</artifactId>
   <description>Runs a query: its passes on tiles, and its supersteps over an executor.</description>

@@ -32,7 +32,7 @@ import java.util.List;
  */
 record Recipe(Plan plan, Guarding guarding, byte[] shared) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
-  private static final int ENGINE_VERSION = 29;
+  private static final int ENGINE_VERSION = 30;
 
   private static final int NUMBER = 0;
   private static final int STRING = 1;

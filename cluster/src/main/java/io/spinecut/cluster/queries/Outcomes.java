@@ -18,7 +18,7 @@ import java.util.OptionalLong;
 /** Writes and reads the parts of a ledger entry that the catalog treats as opaque. */
 final class Outcomes {
   /** Raise this in any release in which a query can have another answer, even by a fix. */
-  static final int ENGINE = 4;
+  static final int ENGINE = 5;
 
   private Outcomes() {}
 

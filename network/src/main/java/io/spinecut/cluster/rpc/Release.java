@@ -15,7 +15,7 @@ import java.util.Objects;
  * own release, the one before and the one after.
  */
 public final class Release {
-  /** The number, a space and the name. Releases before 0.6.0 send none. */
+  /** The number, a space and the name. Releases before 0.7.0 send none. */
   static final Metadata.Key<String> HEADER =
       Metadata.Key.of("spinecut-release", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -24,12 +24,12 @@ public final class Release {
   private Release() {}
 
   public static String name() {
-    return "0.6.0";
+    return "0.7.0";
   }
 
   /** One more than that of the release from which a running cluster can be upgraded to this. */
   public static int number() {
-    return 6;
+    return 7;
   }
 
   static ClientInterceptor announcing() {

@@ -33,10 +33,11 @@ public final class CatalogState {
    * The newest format that this release reads. Format 2 adds the {@link History}, and answers that
    * come with their pin. Format 3 adds {@link Preconditions}, and the other rules that ask {@link
    * Timeline#isGuarded}. Format 4 adds those that ask {@link Timeline#isBinding}, and format 5
-   * those that ask {@link Timeline#isTallied}. Format 6 has {@link Timeline#isFormat6}, and format
-   * 7 {@link Projections}. The rules of a format that has been published never change.
+   * those that ask {@link Timeline#isTallied}. Format 6 has {@link Timeline#isFormat6}, format 7
+   * {@link Projections}, and format 8 {@link Timeline#isFormat8}. The rules of a format that has
+   * been published never change.
    */
-  public static final int FORMAT = 7;
+  public static final int FORMAT = 8;
 
   /** How long a request's result is kept for its repeats. Clients give up far sooner. */
   private static final long REQUEST_MILLIS = 3_600_000;
@@ -165,6 +166,7 @@ public final class CatalogState {
         || command.hasOnProjections() && !timeline.hasProjections()
         || (command.hasRestore() || command.hasListKeys() || command.hasOnPurge())
             && !timeline.isFormat7()
+        || command.getCommit().getBase().equals(Conventions.NO_BASE) && !timeline.isFormat8()
         || command.hasEndResults() && !timeline.isBinding()
         || sharesFiles(command) && !timeline.isTallied()) {
       // It must stay out of the log, where a voter of the earlier release would stop at it.

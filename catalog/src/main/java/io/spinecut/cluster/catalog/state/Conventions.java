@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /** The numbers and names on which the catalog and its callers agree. */
 public final class Conventions {
-  /** From format 7: the base of an append that is to be its document's first version. */
+  /** From format 8: the base of an append that is to be its document's first version. */
   public static final String NO_BASE = "-";
 
   /** Stands for the newest version wherever a version number is taken. */

@@ -106,6 +106,10 @@ final class Timeline {
     return format() >= 7;
   }
 
+  boolean isFormat8() {
+    return format() >= 8;
+  }
+
   /** Format 7 has {@link Projections}. */
   boolean hasProjections() {
     return isFormat7();

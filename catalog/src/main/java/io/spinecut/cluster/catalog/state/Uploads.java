@@ -263,7 +263,7 @@ final class Uploads {
     }
     Upload upload = openAttempt(known.getId(), commit.getAttempt());
     checkMatch(upload);
-    if (timeline.isFormat7()
+    if (timeline.isFormat8()
         && commit.getBase().equals(Conventions.NO_BASE)
         && documents.latestNumber(upload.getDocument()) == 0) {
       return commit(commit.toBuilder().clearBase().build());
@@ -310,7 +310,7 @@ final class Uploads {
       return upload;
     }
     Upload.Builder aborted = upload.toBuilder().setReason(request.getRecord());
-    if (timeline.isFormat7()) {
+    if (timeline.isFormat8()) {
       aborted.setRedactedReason(request.getRedacted());
     }
     if (timeline.isBinding() && request.getRecord().isEmpty()) {
