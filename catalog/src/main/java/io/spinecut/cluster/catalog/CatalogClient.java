@@ -42,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns each call of {@link Catalog} into a command, and its result back into a value. */
 final class CatalogClient implements Catalog {
+  private static final int IDS_PER_COMMAND = 4_096;
+
   /** Carries a command to the state machine, perhaps more than once, and brings a result back. */
   interface Transport extends AutoCloseable {
     Result send(Command command);
@@ -278,8 +280,13 @@ final class CatalogClient implements Catalog {
 
   @Override
   public List<Upload.State> uploadStates(List<String> uploadIds) {
-    var ids = Command.UploadIds.newBuilder().addAllIds(uploadIds);
-    return send(command().setGetUploadStates(ids)).getUploadStatesList();
+    List<Upload.State> states = new ArrayList<>();
+    do {
+      int end = Math.min(uploadIds.size(), states.size() + IDS_PER_COMMAND);
+      var ids = Command.UploadIds.newBuilder().addAllIds(uploadIds.subList(states.size(), end));
+      states.addAll(send(command().setGetUploadStates(ids)).getUploadStatesList());
+    } while (states.size() < uploadIds.size());
+    return states;
   }
 
   @Override
