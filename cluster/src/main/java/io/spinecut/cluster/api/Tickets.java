@@ -136,10 +136,11 @@ public final class Tickets {
   Delivery delivery(Context context) {
     long readNanos = Guard.arrivedNanos(context);
     return new Delivery(
-        Optional.ofNullable(context.header(UPLOAD)).map(id -> Requests.name(UPLOAD, id)),
-        () -> arrivals.mayBeLate(readNanos),
-        () -> hasLeft(context),
-        !BEGINNING.matcher(context.path()).matches());
+            Optional.ofNullable(context.header(UPLOAD)).map(id -> Requests.name(UPLOAD, id)),
+            () -> arrivals.mayBeLate(readNanos),
+            () -> hasLeft(context),
+            !BEGINNING.matcher(context.path()).matches())
+        .sentWith(Guard.tokenId(context));
   }
 
   /** Refuses a request that has been held up for so long that its client has left. */

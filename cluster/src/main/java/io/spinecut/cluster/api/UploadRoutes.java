@@ -263,7 +263,9 @@ public final class UploadRoutes {
             ? SkippedJson.read(Requests.body(context, SkippedJson.MEMBER).path(SkippedJson.MEMBER))
             : SkippedLines.NONE;
     tickets.requireAwaited(context);
-    Version version = uploads.commit(caller.user(), id(context), checksum, digest, skipped);
+    Version version =
+        uploads.commit(
+            caller.user(), id(context), checksum, digest, skipped, Guard.tokenId(context));
     replySaved(context, new Ingested(version, skipped.types()));
   }
 

@@ -191,7 +191,8 @@ public final class Derivations implements AutoCloseable {
       }
       job = start(name, request, assembly);
     }
-    job.assembly.workFor(hasKey ? request.tokenCheck() : () -> requireNotRevoked(request));
+    job.assembly.workFor(
+        delivery, hasKey ? request.tokenCheck() : () -> requireNotRevoked(request));
     if (request.delivery().upload().isEmpty()) {
       polled.put(name, job);
     }

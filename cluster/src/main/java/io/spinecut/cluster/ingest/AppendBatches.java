@@ -278,12 +278,13 @@ final class AppendBatches {
                 .map(it ->
                     Command.Joined.newBuilder()
                         .setUploadId(it.id())
+                        .setTokenId(it.append.tokenId())
                         .setInfo(describe(it.append, whole))
                         .build())
                 .toList();
     Version version;
     try {
-      version = uploads.store(new WaitingAppend(own, text, kind.table), joined);
+      version = uploads.store(new WaitingAppend(own, text, kind.table, ""), joined);
     } catch (IOException | RuntimeException e) {
       new OpenUpload(peers.catalog(), own).abort();
       throw e;

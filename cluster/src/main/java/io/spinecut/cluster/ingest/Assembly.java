@@ -69,11 +69,11 @@ public final class Assembly {
   private volatile boolean lostItsToken;
   private volatile Runnable tokenCheck = () -> {};
 
-  Assembly(Services services, Manifests manifests, Turns turns, Upload record) {
+  Assembly(Services services, Manifests manifests, Turns turns, Upload record, Delivery delivery) {
     this.services = services;
     this.manifests = manifests;
     this.turns = turns;
-    this.upload = new OpenUpload(services.peers().catalog(), record);
+    this.upload = new OpenUpload(services.peers().catalog(), record).sentWith(delivery.tokenId());
     this.wasCommitted = record.hasVersion();
   }
 
@@ -306,7 +306,9 @@ public final class Assembly {
     try {
       return Optional.of(work.get());
     } catch (SpinecutException e) {
-      SpinecutException cause = Objects.requireNonNullElse(stopReason, e);
+      SpinecutException met = Objects.requireNonNullElse(stopReason, e);
+      SpinecutException cause =
+          met.code().equals(Refusals.tokenInvalid().code()) ? loseToken() : met;
       if (!cause.retryable()) {
         Uploads.refuse(upload, cause);
       }
@@ -325,15 +327,15 @@ public final class Assembly {
   }
 
   /** The work goes on between requests, and so ends once the last one's token fails this check. */
-  public void workFor(Runnable check) {
+  public void workFor(Delivery delivery, Runnable check) {
     tokenCheck = check;
+    var _ = upload.sentWith(delivery.tokenId());
     upload.checkBeforeCommit(() -> {
       services.peers().view().refresh();
       requireToken();
     });
   }
 
-  /** The refusal is shown to the user's other tokens too, which are not at fault. */
   private void requireToken() {
     try {
       tokenCheck.run();
@@ -341,11 +343,16 @@ public final class Assembly {
       if (e.retryable()) {
         throw e;
       }
-      lostItsToken = true;
-      throw Refusals.conflict(
-          "UPLOAD_CLOSED",
-          "The token that asked for this work was revoked or has expired. Nothing is stored, so begin again.");
+      throw loseToken();
     }
+  }
+
+  /** The refusal is shown to the user's other tokens too, which are not at fault. */
+  private SpinecutException loseToken() {
+    lostItsToken = true;
+    return Refusals.conflict(
+        "UPLOAD_CLOSED",
+        "The token that asked for this work was revoked or has expired. Nothing is stored, so begin again.");
   }
 
   public boolean hasLostItsToken() {

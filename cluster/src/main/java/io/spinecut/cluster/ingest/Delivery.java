@@ -24,6 +24,7 @@ public final class Delivery {
   private final BooleanSupplier mayBeLate;
   private final BooleanSupplier hasLeft;
   private final boolean stores;
+  private final String tokenId;
   private boolean wasLate;
 
   /**
@@ -35,6 +36,16 @@ public final class Delivery {
    */
   public Delivery(
       Optional<String> upload, BooleanSupplier mayBeLate, BooleanSupplier hasLeft, boolean stores) {
+    this(upload, mayBeLate, hasLeft, stores, "");
+  }
+
+  private Delivery(
+      Optional<String> upload,
+      BooleanSupplier mayBeLate,
+      BooleanSupplier hasLeft,
+      boolean stores,
+      String tokenId) {
+    this.tokenId = tokenId;
     this.upload = upload;
     this.mayBeLate = mayBeLate;
     this.hasLeft = hasLeft;
@@ -50,12 +61,22 @@ public final class Delivery {
     return upload;
   }
 
+  /** The catalog commits nothing for it once this token is revoked. */
+  public Delivery sentWith(String token) {
+    return new Delivery(upload, mayBeLate, hasLeft, stores, token);
+  }
+
+  /** Empty for the cluster's own work. */
+  String tokenId() {
+    return tokenId;
+  }
+
   public Delivery naming(String id) {
-    return new Delivery(Optional.of(id), mayBeLate, hasLeft, stores);
+    return new Delivery(Optional.of(id), mayBeLate, hasLeft, stores, tokenId);
   }
 
   Delivery namingNone() {
-    return new Delivery(Optional.empty(), mayBeLate, hasLeft, stores);
+    return new Delivery(Optional.empty(), mayBeLate, hasLeft, stores, tokenId);
   }
 
   boolean hasLeft() {

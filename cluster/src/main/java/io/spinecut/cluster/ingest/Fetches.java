@@ -72,8 +72,12 @@ public final class Fetches {
   /** In place of a listing's digest, for an upload that is begun only to be refused. */
   static final String UNLISTED = "unlisted";
 
-  /** After these a rerun goes on from what is saved: the keys have expired, or the client left. */
-  private static final Set<String> RESUMABLE = Set.of(REFUSED, "CANCELLED");
+  /**
+   * After these a rerun goes on from what is saved: the keys have expired, the client has left, or
+   * its token is revoked.
+   */
+  private static final Set<String> RESUMABLE =
+      Set.of(REFUSED, "CANCELLED", Refusals.tokenInvalid().code());
 
   /**
    * What some sources stood for at one time.
@@ -484,7 +488,7 @@ public final class Fetches {
       return uploads.repeated(
           uploads.status(record.getUser(), record.getId()).version().orElseThrow());
     }
-    OpenUpload upload = upload(record);
+    OpenUpload upload = upload(record).sentWith(order.request.delivery().tokenId());
     try {
       return store(order, opened.listing, upload);
     } catch (SpinecutException e) {
@@ -550,8 +554,8 @@ public final class Fetches {
   }
 
   /**
-   * Records progress, which renews the lease, and stops the tasks if the upload closes or its
-   * client leaves.
+   * Records progress, which renews the lease, and stops the tasks if the upload closes, its client
+   * leaves or its token is revoked.
    */
   private record Watch(
       Peers peers,

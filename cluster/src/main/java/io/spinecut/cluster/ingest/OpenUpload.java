@@ -8,6 +8,7 @@ import com.google.protobuf.MessageLite;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
@@ -46,12 +47,17 @@ final class OpenUpload {
   private final long leaseNanos;
   private final int ownAttempt;
   private volatile int attempt;
+
+  /** For the commands that save or commit its source. */
+  private volatile Catalog asSender;
+
   private volatile Runnable beforeCommit = () -> {};
   private volatile Optional<Rewrite> rewrite = Optional.empty();
   private volatile Function<VersionInfo, List<Command.Joined>> joined = _ -> List.of();
 
   OpenUpload(Catalog catalog, Upload upload) {
     this.catalog = catalog;
+    this.asSender = catalog;
     this.id = upload.getId();
     this.user = upload.getUser();
     this.document = upload.getDocument();
@@ -61,6 +67,18 @@ final class OpenUpload {
     this.leaseNanos = MILLISECONDS.toNanos(upload.getLeaseMillis());
     this.ownAttempt = upload.getAttempt();
     this.attempt = ownAttempt;
+  }
+
+  /**
+   * Once this token is revoked, the catalog refuses its progress and its commit with {@code
+   * TOKEN_INVALID}. The upload stays open for the user's other tokens. An empty ID stands for none.
+   */
+  OpenUpload sentWith(String tokenId) {
+    asSender =
+        tokenId.isEmpty()
+            ? catalog
+            : catalog.under(Precondition.newBuilder().setTokenId(tokenId).build());
+    return this;
   }
 
   String id() {
@@ -150,7 +168,7 @@ final class OpenUpload {
   }
 
   private Upload saveAs(int number, String part, MessageLite record) {
-    return catalog.saveProgress(id, number, part, ByteString.copyFrom(Envelope.wrap(record)));
+    return asSender.saveProgress(id, number, part, ByteString.copyFrom(Envelope.wrap(record)));
   }
 
   void renew() {
@@ -219,8 +237,8 @@ final class OpenUpload {
     return asLatest(latest -> {
       beforeCommit.run();
       return rewrite
-          .map(it -> it.commit(id, latest, placement, info))
-          .orElseGet(() -> catalog.commit(id, latest, placement, info, sharing));
+          .map(it -> it.commit(asSender, id, latest, placement, info))
+          .orElseGet(() -> asSender.commit(id, latest, placement, info, sharing));
     });
   }
 

@@ -41,10 +41,11 @@ record Rewrite(Catalog catalog, Version read) {
   }
 
   /** The catalog checks the base, and so closes the gap after {@link #requireLatest}. */
-  Version commit(String upload, int attempt, Placement placement, ByteString info) {
+  Version commit(
+      Catalog asSender, String upload, int attempt, Placement placement, ByteString info) {
     var base = new Catalog.Sharing(requireLatest().getUploadId(), List.of());
     try {
-      return catalog.commit(upload, attempt, placement, info, base);
+      return asSender.commit(upload, attempt, placement, info, base);
     } catch (SpinecutException e) {
       if (e.code().equals("BASE_CHANGED")) {
         var _ = requireLatest();

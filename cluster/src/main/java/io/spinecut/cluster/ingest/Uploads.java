@@ -297,7 +297,8 @@ public final class Uploads {
       Supplier<SkippedLines> skipped,
       UnaryOperator<SpinecutException> explain)
       throws IOException {
-    var upload = new OpenUpload(catalog, record);
+    String tokenId = request.delivery().tokenId();
+    var upload = new OpenUpload(catalog, record).sentWith(tokenId);
     boolean mayWait =
         !record.hasVersion()
             && dtd == null
@@ -314,7 +315,7 @@ public final class Uploads {
         small =
             head.whole()
                 .filter(whole -> AppendBatches.mayTake(whole, skipped.get()))
-                .map(whole -> new WaitingAppend(record, whole, skipped.get()));
+                .map(whole -> new WaitingAppend(record, whole, skipped.get(), tokenId));
       }
       RangeInput input =
           request.key().isEmpty() ? new RangeInput(source, 0, true) : RangeInput.digesting(source);
@@ -359,7 +360,7 @@ public final class Uploads {
   /** Commits an append from memory, with the others that its text is made of. */
   Version store(WaitingAppend append, Function<VersionInfo, List<Command.Joined>> joined)
       throws IOException {
-    var upload = new OpenUpload(catalog, append.upload());
+    var upload = new OpenUpload(catalog, append.upload()).sentWith(append.tokenId());
     upload.join(joined);
     var input = new RangeInput(append.text().newInput(), 0, true);
     var receiver = Receiver.inHaste(services, upload);
@@ -546,7 +547,7 @@ public final class Uploads {
         new OpenUpload(catalog, record).renew();
       }
     }
-    return new Assembly(services, manifests, appender.turns(), record);
+    return new Assembly(services, manifests, appender.turns(), record, delivery);
   }
 
   private Upload beginInCatalog(Request request, SourceDescription.Builder source, Duration lease) {
@@ -891,20 +892,28 @@ public final class Uploads {
    *     source. Only a malformed source, or a version of the first release, needs none
    */
   public Version commit(String user, String id, OptionalLong checksum) {
-    return commit(user, id, checksum, "");
+    return commit(user, id, checksum, "", SkippedLines.NONE, "");
   }
 
-  /** The same for a {@link SourceDigest} too, unless that is empty. */
-  public Version commit(String user, String id, OptionalLong checksum, String digest) {
-    return commit(user, id, checksum, digest, SkippedLines.NONE);
-  }
-
-  /** The same for a source from which its client has left out lines. */
+  /**
+   * The same for a client's request.
+   *
+   * @param digest the {@link SourceDigest}, or empty
+   * @param skipped the lines that the client has left out
+   * @param tokenId of the request, or empty
+   */
   public Version commit(
-      String user, String id, OptionalLong checksum, String digest, SkippedLines skipped) {
+      String user,
+      String id,
+      OptionalLong checksum,
+      String digest,
+      SkippedLines skipped,
+      String tokenId) {
     Upload record = show(user, id);
     Version version =
-        record.hasVersion() ? record.getVersion() : commit(record, checksum, digest, skipped);
+        record.hasVersion()
+            ? record.getVersion()
+            : commit(new OpenUpload(catalog, record).sentWith(tokenId), checksum, digest, skipped);
     VersionInfo info = VersionInfo.of(version);
     OptionalInt stored = info.sourceChecksum();
     if (checksum.isEmpty() && stored.isPresent()) {
@@ -924,8 +933,7 @@ public final class Uploads {
   }
 
   private Version commit(
-      Upload record, OptionalLong checksum, String digest, SkippedLines skipped) {
-    OpenUpload upload = new OpenUpload(catalog, record);
+      OpenUpload upload, OptionalLong checksum, String digest, SkippedLines skipped) {
     requireSent(upload);
     try {
       SavedWork work = requireOpen(upload, checkpoints.loadComplete(upload));

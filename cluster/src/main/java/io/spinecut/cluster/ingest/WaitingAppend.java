@@ -16,10 +16,12 @@ import java.util.Map;
  * A small append at a document's root, with all of its source.
  *
  * @param table what a conversion has found out about the columns. It has no skipped lines
+ * @param tokenId of the request that sent it, or empty
  */
-record WaitingAppend(Upload upload, ByteString text, SkippedLines table) {
+record WaitingAppend(Upload upload, ByteString text, SkippedLines table, String tokenId) {
   SmallAppend toMessage() {
-    var message = SmallAppend.newBuilder().setUpload(upload.toByteString()).setText(text);
+    var message =
+        SmallAppend.newBuilder().setUpload(upload.toByteString()).setText(text).setTokenId(tokenId);
     table
         .types()
         .forEach(
@@ -51,6 +53,7 @@ record WaitingAppend(Upload upload, ByteString text, SkippedLines table) {
     return new WaitingAppend(
         Upload.parseFrom(message.getUpload()),
         message.getText(),
-        new SkippedLines(0, List.of(), "", new CsvColumns(cells), types));
+        new SkippedLines(0, List.of(), "", new CsvColumns(cells), types),
+        message.getTokenId());
   }
 }

@@ -41,8 +41,9 @@ final class OpenApi {
     if (reply.status() < 400) {
       response = DOCUMENT.path("none");
       for (var described : DOCUMENT.path("paths").properties()) {
-        if (path.matches(described.getKey().replaceAll("\\{\\w+}", "[^/]+"))) {
-          JsonNode operation = described.getValue().path(method.toLowerCase(Locale.ROOT));
+        JsonNode operation = described.getValue().path(method.toLowerCase(Locale.ROOT));
+        if (!operation.isMissingNode()
+            && path.matches(described.getKey().replaceAll("\\{\\w+}", "[^/]+"))) {
           response = operation.path("responses").path(Integer.toString(reply.status()));
         }
       }

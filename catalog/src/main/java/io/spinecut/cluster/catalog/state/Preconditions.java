@@ -37,13 +37,17 @@ final class Preconditions {
     if (command.hasRevokeToken()) {
       tokens.checkNotLastAdmin(command.getRevokeToken());
     }
+    if (timeline.isFormat8()) {
+      command.getCommit().getJoinedList().stream()
+          .map(Command.Joined::getTokenId)
+          .filter(id -> !id.isEmpty())
+          .forEach(this::checkNotRevoked);
+    }
     if (!command.hasPrecondition()) {
       return;
     }
     Precondition precondition = command.getPrecondition();
-    if (tokens.get(precondition.getTokenId()).map(Token::getRevoked).orElse(true)) {
-      throw Refusals.tokenInvalid();
-    }
+    checkNotRevoked(precondition.getTokenId());
     switch (command.getActionCase()) {
       case REMOVE -> checkRemoval(precondition, command.getRemove());
       case ON_PURGE ->
@@ -70,6 +74,12 @@ final class Preconditions {
         MemberStates.checkRetired(member, placements.areOn(member.getDiskId()));
       }
       default -> {}
+    }
+  }
+
+  private void checkNotRevoked(String tokenId) {
+    if (tokens.get(tokenId).map(Token::getRevoked).orElse(true)) {
+      throw Refusals.tokenInvalid();
     }
   }
 

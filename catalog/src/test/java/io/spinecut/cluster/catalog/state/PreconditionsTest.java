@@ -5,12 +5,15 @@ import static io.spinecut.cluster.catalog.Samples.assertRefused;
 import static io.spinecut.cluster.catalog.Samples.begin;
 import static io.spinecut.cluster.catalog.Samples.commit;
 import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.placement;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
 import static io.spinecut.cluster.catalog.Samples.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.proto.Token;
@@ -106,6 +109,23 @@ class PreconditionsTest {
     assertRefused("TOKEN_INVALID", () -> newAdmin(revoked));
     assertThat(versions()).hasSize(2);
     assertThat(catalog.tokens()).hasSize(2);
+  }
+
+  @Test
+  void anAppendDoesNotCommitWithOthersOnceItsTokenIsRevoked() {
+    Token writer = newAdmin(catalog);
+    String base = catalog.resolve("doc", 0, Duration.ZERO).getUploadId();
+    Upload batch = begin(catalog, "doc", "");
+    var joined =
+        Command.Joined.newBuilder()
+            .setUploadId(begin(catalog, "doc", "key").getId())
+            .setTokenId(writer.getId());
+    var sharing = new Catalog.Sharing(base, List.of(base), List.of(joined.build()));
+    catalog.revokeToken(writer.getId());
+    assertRefused(
+        "TOKEN_INVALID",
+        () -> catalog.commit(batch.getId(), 1, placement(), ByteString.EMPTY, sharing));
+    assertThat(versions()).hasSize(2);
   }
 
   @Test
