@@ -80,11 +80,13 @@ public final class Updating implements Recipe {
     return mode;
   }
 
+  /** It closes the target. */
   Derivation.Outcome run(
       QueryVersions versions, StoredSource.Runner runner, WorkerCrew crew, Revising target) {
     Manifest base = target.base();
     Set<String> hints = new LinkedHashSet<>();
-    try (var spool = new Spool(crew, SPOOL, base.chunkCount(), 0)) {
+    try (target;
+        var spool = new Spool(crew, SPOOL, base.chunkCount(), 0)) {
       var routing =
           Routing.newBuilder().setIndex(ByteString.copyFrom(NodeIndex.of(base).toBytes()));
       for (Query listing : listings) {

@@ -23,19 +23,24 @@ import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Spill;
+import io.spinecut.tree.memory.Views;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -196,27 +201,7 @@ final class Conversion {
     List<Pile> piles = piles(chunks.count(), homes);
     requireRoom(homes);
     note();
-    var saved = found.list(Holdings.drafts(upload), FileName.Kind.CHECKPOINT);
-    Map<Long, FileName> checkpoints = new HashMap<>();
-    saved.keySet().forEach(file -> checkpoints.put(file.number(), file));
-    ByteString[] reports = new ByteString[chunks.count()];
-    peers
-        .concurrency()
-        .map(
-            piles,
-            width(services.roster().workers()),
-            pile -> {
-              ConvertedGroup group =
-                  Optional.ofNullable(checkpoints.get((long) pile.index))
-                      .flatMap(file ->
-                          unlessLost(() -> resume(pile, file, saved.getOrDefault(file, List.of()))))
-                      .orElseGet(() -> write(pile, chunks));
-              for (int i = 0; i < pile.chunks.size(); i++) {
-                reports[pile.chunks.get(i)] = group.getReports(i);
-              }
-              return pile;
-            });
-    Manifest after = chunks.manifest(List.of(reports));
+    Manifest after = writeAll(piles, chunks);
     if (isRestored() && !new VersionFiles(peers, version, after.sharedSegments()).areInReach()) {
       throw SpinecutException.unavailable(
           "TOO_FEW_COPIES", "files that it shares are out of reach");
@@ -227,6 +212,29 @@ final class Conversion {
     keep(first, services.newFiles().store(disks(first), first.holding, file, content));
     manifests.remember(commit(confirm(piles, file, after), file, after), file, after);
     return true;
+  }
+
+  private Manifest writeAll(List<Pile> piles, NewChunks chunks) {
+    var saved = found.list(Holdings.drafts(upload), FileName.Kind.CHECKPOINT);
+    Map<Long, FileName> checkpoints = new HashMap<>();
+    saved.keySet().forEach(file -> checkpoints.put(file.number(), file));
+    try (var spill = new Spill()) {
+      Function<Pile, List<Supplier<byte[]>>> resumeOrWrite =
+          pile ->
+              Optional.ofNullable(checkpoints.get((long) pile.index))
+                  .flatMap(file ->
+                      unlessLost(
+                          () -> resume(pile, file, saved.getOrDefault(file, List.of()), spill)))
+                  .orElseGet(() -> write(pile, chunks, spill));
+      var byPile =
+          peers.concurrency().map(piles, width(services.roster().workers()), resumeOrWrite);
+      Map<Integer, Supplier<byte[]>> reports = new TreeMap<>();
+      for (Pile pile : piles) {
+        Iterator<Supplier<byte[]>> own = byPile.get(pile.index).iterator();
+        pile.chunks.forEach(chunk -> reports.put(chunk, own.next()));
+      }
+      return chunks.manifest(Views.map(List.copyOf(reports.values()), Supplier::get));
+    }
   }
 
   /** Half of the cores, and one on each worker at least. */
@@ -254,7 +262,8 @@ final class Conversion {
     }
   }
 
-  private ConvertedGroup resume(Pile pile, FileName checkpoint, List<Source> sources) {
+  private List<Supplier<byte[]>> resume(
+      Pile pile, FileName checkpoint, List<Source> sources, Spill spill) {
     ConvertedGroup group = Envelope.unwrap(read(checkpoint, sources), ConvertedGroup.parser());
     List<FileName> files = new ArrayList<>();
     for (int i = 0; i < pile.chunks.size(); i++) {
@@ -264,26 +273,28 @@ final class Conversion {
     }
     confirm(pile, files);
     advance(files.size());
-    return group;
+    return group.getReportsList().stream().map(it -> spill.keep(it.toByteArray())).toList();
   }
 
-  private ConvertedGroup write(Pile pile, NewChunks chunks) {
-    ConvertedGroup.Builder group = ConvertedGroup.newBuilder();
+  private List<Supplier<byte[]>> write(Pile pile, NewChunks chunks, Spill spill) {
+    List<Supplier<byte[]>> reports = new ArrayList<>();
     Throttle throttle = new Throttle(peers.concurrency(), peers.settings().convertBytesPerSecond());
     for (int chunk : pile.chunks) {
       NewFiles.Maker converter = (worker, target) -> chunks.make(chunk, worker, target);
       NewFiles.Stored stored = services.newFiles().store(disks(pile), pile.holding, converter);
       keep(pile, stored);
-      group.addReports(stored.product().getReport());
+      reports.add(spill.keep(stored.product().getReport().toByteArray()));
       advance(1);
       throttle.spend(chunks.throttledBytes(chunk));
     }
     if (chunks.isRepeatable()) {
+      ConvertedGroup.Builder group = ConvertedGroup.newBuilder();
+      reports.forEach(report -> group.addReports(ByteString.copyFrom(report.get())));
       byte[] content = Envelope.wrap(group.build());
       FileName file = FileName.of(FileName.Kind.CHECKPOINT, pile.index, content);
       services.newFiles().store(disks(pile), Holdings.drafts(upload), file, content);
     }
-    return group.build();
+    return reports;
   }
 
   private void advance(int chunks) {

@@ -25,6 +25,8 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Spill;
+import io.spinecut.tree.memory.Views;
 import io.spinecut.tree.spine.ChunkPlan;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;
@@ -41,7 +43,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a complete chain of drafts into a committed version: plans, seals, stores the manifest,
@@ -56,6 +60,18 @@ final class Finisher {
 
   /** To pair no more levels than this is mostly to copy a draft, which each holder can do alone. */
   private static final int FEW_LEVELS = 1_024;
+
+  /** A chunk's file, and the disks that have synced it. */
+  private record Written(String file, List<Long> disks) {}
+
+  /** The same with the worker's report of it, which lasts as long as its {@link Spill}. */
+  private record Reported(Written chunk, Supplier<byte[]> report) {
+    Reported(NewFiles.Stored stored, Spill spill) {
+      this(
+          new Written(stored.product().getFile(), stored.disks()),
+          spill.keep(stored.product().getReport().toByteArray()));
+    }
+  }
 
   /** The files of one placement group, and every disk that has been given any of them. */
   private record Pile(int index, List<FileName> files, Set<Long> holders) {}
@@ -76,8 +92,9 @@ final class Finisher {
   /** An append's chunks that are empty or hold the source's root. They go with the drafts. */
   private final Set<Integer> temporary = new HashSet<>();
 
-  private List<NewFiles.Stored> sealed = List.of();
-  private List<NewFiles.Stored> added = List.of();
+  private List<Written> sealed = List.of();
+  private List<Written> added = List.of();
+  private @Nullable Manifest ofSealed;
   private long sealedDepth;
   private Catalog.Sharing unshared = Catalog.Sharing.NONE;
 
@@ -162,7 +179,7 @@ final class Finisher {
   Version commit(Manifest manifest, SkippedLines skipped, Optional<VersionFiles> shared) {
     byte[] content = manifest.toBytes();
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
-    add(0, file, services.newFiles().store(firstDisks(), holding(0), file, content));
+    add(0, file, services.newFiles().store(firstDisks(), holding(0), file, content).disks());
     long baseBytes = manifest.sourceBytes() - chain.bytes();
     Version version =
         commit(
@@ -185,7 +202,7 @@ final class Finisher {
   Manifest sealBelow(long depth) {
     piles.clear();
     chunkGroups.clear();
-    sealed = depth == sealedDepth ? sealed : List.of();
+    ofSealed = depth == sealedDepth ? ofSealed : null;
     sealedDepth = depth;
     SpinePlan plan = chain.plan(depth - 1);
     IntStream.range(0, slices.size()).forEach(temporary::add);
@@ -202,10 +219,10 @@ final class Finisher {
   }
 
   String fileOf(int chunk) {
-    return stored(chunk).product().getFile();
+    return stored(chunk).file();
   }
 
-  private NewFiles.Stored stored(int chunk) {
+  private Written stored(int chunk) {
     return chunk < sealed.size() ? sealed.get(chunk) : added.get(chunk - sealed.size());
   }
 
@@ -217,12 +234,14 @@ final class Finisher {
   }
 
   /** Stores more chunks, which are numbered on from the sealed ones, and returns their reports. */
-  List<ByteString> addChunks(List<NewFiles.Maker> makers) {
-    return addChunks(makers, Collections.nCopies(makers.size(), firstDisks()), makers.size());
+  List<byte[]> addChunks(List<NewFiles.Maker> makers, Spill spill) {
+    return addChunks(
+        makers, Collections.nCopies(makers.size(), firstDisks()), makers.size(), spill);
   }
 
   /** The same, each for its own disks, and so many at once. */
-  List<ByteString> addChunks(List<NewFiles.Maker> makers, List<List<Long>> homes, int width) {
+  List<byte[]> addChunks(
+      List<NewFiles.Maker> makers, List<List<Long>> homes, int width, Spill spill) {
     Map<Set<Long>, Integer> groups = new HashMap<>(Map.of(Set.copyOf(firstDisks()), 0));
     int first = chunkGroups.size();
     for (List<Long> home : homes) {
@@ -231,42 +250,48 @@ final class Finisher {
         piles.add(new Pile(piles.size(), new ArrayList<>(), new LinkedHashSet<>()));
       }
     }
-    added =
+    List<Reported> reported =
         concurrency.map(
             IntStream.range(0, makers.size()).boxed().toList(),
             width,
-            at ->
-                services
-                    .newFiles()
-                    .store(homes.get(at), holding(chunkGroups.get(first + at)), makers.get(at)));
+            at -> {
+              Holding holding = holding(chunkGroups.get(first + at));
+              return new Reported(
+                  services.newFiles().store(homes.get(at), holding, makers.get(at)), spill);
+            });
+    added = reported.stream().map(Reported::chunk).toList();
     for (int at = 0; at < added.size(); at++) {
-      NewFiles.Stored chunk = added.get(at);
-      add(chunkGroups.get(first + at), FileName.parse(chunk.product().getFile()), chunk);
+      Written chunk = added.get(at);
+      add(chunkGroups.get(first + at), FileName.parse(chunk.file()), chunk.disks());
     }
-    return added.stream().map(chunk -> chunk.product().getReport()).toList();
+    return Views.map(reported, it -> it.report().get());
   }
 
   private Manifest sealAll(SpinePlan plan) {
     formGroups();
-    List<Integer> chunks = IntStream.range(0, slices.size()).boxed().toList();
-    int cores = Roster.cores(services.roster().workers());
-    if (sealed.isEmpty()) {
-      sealed =
-          concurrency.map(
-              chunks, Math.max(1, SEALS_PER_CORE * cores), chunk -> seal(plan.chunk(chunk)));
-    }
-    Manifest manifest =
-        chain.finish(
-            plan,
-            sealed.stream()
-                .map(chunk -> ChunkReport.fromBytes(chunk.product().getReport().toByteArray()))
-                .toList());
-    for (int chunk : chunks) {
+    Manifest manifest = ofSealed == null ? sealEach(plan) : ofSealed;
+    ofSealed = manifest;
+    for (int chunk = 0; chunk < slices.size(); chunk++) {
       if (isPermanent(chunk)) {
-        add(chunkGroups.get(chunk), Manifests.chunkFile(manifest, chunk), sealed.get(chunk));
+        add(
+            chunkGroups.get(chunk),
+            Manifests.chunkFile(manifest, chunk),
+            sealed.get(chunk).disks());
       }
     }
     return manifest;
+  }
+
+  private Manifest sealEach(SpinePlan plan) {
+    List<Integer> chunks = IntStream.range(0, slices.size()).boxed().toList();
+    int width = Math.max(1, SEALS_PER_CORE * Roster.cores(services.roster().workers()));
+    try (var spill = new Spill()) {
+      List<Reported> reported =
+          concurrency.map(chunks, width, chunk -> new Reported(seal(plan.chunk(chunk)), spill));
+      sealed = reported.stream().map(Reported::chunk).toList();
+      return chain.finish(
+          plan, Views.map(reported, it -> ChunkReport.fromBytes(it.report().get())));
+    }
   }
 
   /** Where the sealed files are, with every copy confirmed. */
@@ -292,9 +317,9 @@ final class Finisher {
     }
   }
 
-  private void add(int group, FileName file, NewFiles.Stored stored) {
+  private void add(int group, FileName file, List<Long> disks) {
     piles.get(group).files.add(file);
-    piles.get(group).holders.addAll(stored.disks());
+    piles.get(group).holders.addAll(disks);
   }
 
   private NewFiles.Stored seal(ChunkPlan plan) {

@@ -1,6 +1,5 @@
 package io.spinecut.cluster.ingest;
 
-import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.ingest.proto.Product;
@@ -26,5 +25,6 @@ sealed interface NewChunks permits PurgedChunks, ReformattedChunks, RepackedChun
   /** Has a worker write a chunk, and check it against what it was made from. */
   Product make(int chunk, Member worker, Target target);
 
-  Manifest manifest(List<ByteString> reports);
+  /** The reports may not fit the heap together. */
+  Manifest manifest(List<byte[]> reports);
 }

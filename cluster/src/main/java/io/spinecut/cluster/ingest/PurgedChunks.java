@@ -1,6 +1,5 @@
 package io.spinecut.cluster.ingest;
 
-import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.ingest.proto.Product;
@@ -46,7 +45,7 @@ record PurgedChunks(StoredChunks old, Update plan, List<NewFiles.Maker> makers)
   }
 
   @Override
-  public Manifest manifest(List<ByteString> reports) {
-    return plan.finishAnew(reports.stream().map(ByteString::toByteArray).toList());
+  public Manifest manifest(List<byte[]> reports) {
+    return plan.finishAnew(reports);
   }
 }

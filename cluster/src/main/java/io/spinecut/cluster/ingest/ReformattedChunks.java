@@ -1,12 +1,12 @@
 package io.spinecut.cluster.ingest;
 
-import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.ingest.proto.ChunkCopies;
 import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.storage.proto.Target;
+import io.spinecut.tree.memory.Views;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;
 import java.util.List;
@@ -41,8 +41,7 @@ record ReformattedChunks(StoredChunks old, List<Group> homes) implements NewChun
   }
 
   @Override
-  public Manifest manifest(List<ByteString> reports) {
-    return old.manifest()
-        .converted(reports.stream().map(it -> ChunkReport.fromBytes(it.toByteArray())).toList());
+  public Manifest manifest(List<byte[]> reports) {
+    return old.manifest().converted(Views.map(reports, ChunkReport::fromBytes));
   }
 }

@@ -9,6 +9,7 @@ import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.RewriteRequest;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.proto.Target;
+import io.spinecut.tree.memory.Views;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.splice.Repacking;
 import io.spinecut.tree.splice.Rewrite;
@@ -237,10 +238,8 @@ final class RepackedChunks implements NewChunks {
   }
 
   @Override
-  public Manifest manifest(List<ByteString> reports) {
+  public Manifest manifest(List<byte[]> reports) {
     return repacking.finish(
-        old.version().getUploadId(),
-        successors,
-        reports.stream().map(it -> Rewrite.Result.fromBytes(it.toByteArray())).toList());
+        old.version().getUploadId(), successors, Views.map(reports, Rewrite.Result::fromBytes));
   }
 }

@@ -14,6 +14,8 @@ import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Spill;
+import io.spinecut.tree.memory.Views;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.splice.Update;
 import io.spinecut.tree.splice.UpdateTask;
@@ -21,12 +23,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * One try at an update: has the workers run an {@link Update}'s tasks where its base's chunks are,
  * and commits. As with an append, the catalog takes it only while that base is the latest.
  */
-public final class Revising {
+public final class Revising implements AutoCloseable {
   private static final int TASKS_PER_CORE = 2;
 
   /** Has a worker run a task, with the edits of its chunks. */
@@ -39,6 +42,7 @@ public final class Revising {
   private final OpenUpload upload;
   private final Runnable requireWanted;
   private final StoredChunks stored;
+  private final Spill spill = new Spill();
 
   Revising(
       Services services,
@@ -66,25 +70,22 @@ public final class Revising {
     return stored.manifest();
   }
 
-  /** Runs tasks that make no chunk, and gives their reports. */
+  /** Runs tasks that make no chunk, and gives their reports, which last until this is closed. */
   public List<byte[]> inspect(List<UpdateTask> tasks, Performer performer) {
-    Function<UpdateTask, byte[]> inspection =
+    Function<UpdateTask, Supplier<byte[]>> inspection =
         task -> {
           NewFiles.Maker maker = maker(task, RewriteRequest.getDefaultInstance(), performer);
           Product product = services.newFiles().makeOnce(home(task), upload.drafts(), maker);
-          return product.getReport().toByteArray();
+          return spill.keep(product.getReport().toByteArray());
         };
-    return services.peers().concurrency().map(tasks, width(), inspection);
+    return Views.map(services.peers().concurrency().map(tasks, width(), inspection), Supplier::get);
   }
 
   /** Each new chunk goes to the disks of the one whose place it takes. */
   public void commit(Update plan, Origin origin, Performer performer) {
     List<List<Long>> homes = plan.revisions().stream().map(this::home).toList();
     var finisher = new Finisher(services, manifests, upload, Optional.of(origin), home(0));
-    List<byte[]> reports =
-        finisher.addChunks(makers(plan, performer), homes, width()).stream()
-            .map(ByteString::toByteArray)
-            .toList();
+    List<byte[]> reports = finisher.addChunks(makers(plan, performer), homes, width(), spill);
     Manifest after = plan.finish(stored.version().getUploadId(), reports);
     requireWanted.run();
     var shared = new VersionFiles(services.peers(), stored.version(), after.sharedSegments());
@@ -108,6 +109,11 @@ public final class Revising {
     if (!conversion.adopt()) {
       var _ = conversion.run(new PurgedChunks(stored, plan, makers(plan, performer)));
     }
+  }
+
+  @Override
+  public void close() {
+    spill.close();
   }
 
   private List<NewFiles.Maker> makers(Update plan, Performer performer) {

@@ -11,6 +11,8 @@ import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.formats.input.SkippedLines;
+import io.spinecut.tree.memory.Spill;
+import io.spinecut.tree.memory.Views;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.splice.Probe;
 import io.spinecut.tree.splice.Rewrite;
@@ -58,11 +60,14 @@ record Splicing(
         return service(worker).rewrite(request(rewrite, worker, at).setNumber(number).build());
       });
     }
-    List<Rewrite.Result> results =
-        finisher.addChunks(makers).stream().map(Splicing::result).toList();
-    Manifest after =
-        splice.finish(
-            base.getUploadId(), finisher::isPermanent, result(wrapper.getReport()), results);
+    Manifest after;
+    try (var spill = new Spill()) {
+      List<Rewrite.Result> results =
+          Views.map(finisher.addChunks(makers, spill), Rewrite.Result::fromBytes);
+      after =
+          splice.finish(
+              base.getUploadId(), finisher::isPermanent, result(wrapper.getReport()), results);
+    }
     var shared = new VersionFiles(services.peers(), base, after.sharedSegments());
     return finisher.commit(after, skipped, Optional.of(shared));
   }

@@ -22,6 +22,7 @@ import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.formats.input.SnappyCodec;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.NativeCodecs;
+import io.spinecut.tree.memory.Spill;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
@@ -130,6 +131,7 @@ public final class Node implements AutoCloseable {
   public static void run(NodeConfig config) {
     Jvm.endIfAThreadRunsOutOfHeap();
     Jvm.spareCompiler();
+    Spill.useFolder(config.dir());
     if (config.role() != NodeConfig.Role.WORKER) {
       Jvm.lowerOptimizerPriority();
     }

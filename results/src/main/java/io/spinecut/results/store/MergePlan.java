@@ -3,9 +3,11 @@ package io.spinecut.results.store;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -83,10 +85,11 @@ final class MergePlan {
     long mostBytes = Math.min(bytes, openBytes);
     List<Run> runs = fewer(fewerInPlace(inOrder(all), mostBytes, home), mostBytes);
     List<KeyRange> ranges = new ArrayList<>();
+    var sweep = new Sweep(runs);
     Cut from = Cut.FIRST;
     // At any key, about half of each open block is still to come.
     for (Cut to : cuts(runs, bytes, -mostOpenBytes(runs) / 2)) {
-      ranges.add(new KeyRange(range(runs, from.before, to.key, true), from.key));
+      ranges.add(new KeyRange(sweep.range(from.before, to.key, true), from.key));
       from = to;
     }
     return ranges;
@@ -145,9 +148,10 @@ final class MergePlan {
   private List<Merge> ranges(List<Run> runs, boolean last) {
     long wanted = Math.max(leastBytes, LEAST_BLOCKS_PER_RUN * mostOpenBytes(runs));
     List<Merge> merges = new ArrayList<>();
+    var sweep = new Sweep(runs);
     byte[] from = Block.NOTHING;
     for (Cut to : cuts(runs, wanted, 0)) {
-      merges.add(range(runs, from, to.key, last));
+      merges.add(sweep.range(from, to.key, last));
       from = to.key;
     }
     return merges;
@@ -191,20 +195,38 @@ final class MergePlan {
     return differs >= 0 && differs < low.length;
   }
 
-  private static Merge range(List<Run> runs, byte[] from, byte[] to, boolean last) {
-    List<Run> slices = new ArrayList<>();
-    for (Run run : runs) {
-      List<Block> blocks = run.blocks();
-      int start =
-          Searches.first(blocks.size(), at -> KEYS.compare(blocks.get(at).high(), from) >= 0);
-      int end =
-          Searches.first(
-              blocks.size(), at -> to.length > 0 && KEYS.compare(blocks.get(at).low(), to) >= 0);
-      if (start < end) {
-        slices.add(new Run(blocks.subList(start, end)));
-      }
+  /**
+   * Cuts ranges out of runs, from the lowest keys up. Each looks only at the runs that reach it.
+   */
+  private static final class Sweep {
+    private final Deque<Run> ahead;
+    private final List<Run> open = new ArrayList<>();
+
+    Sweep(List<Run> runs) {
+      ahead = new ArrayDeque<>(inOrder(runs));
     }
-    return new Merge(inOrder(slices), from, to, last);
+
+    Merge range(byte[] from, byte[] to, boolean last) {
+      while (!ahead.isEmpty() && !isPast(ahead.getFirst().low(), to)) {
+        open.add(ahead.removeFirst());
+      }
+      open.removeIf(run -> KEYS.compare(run.high(), from) < 0);
+      List<Run> slices = new ArrayList<>();
+      for (Run run : open) {
+        List<Block> blocks = run.blocks();
+        int start =
+            Searches.first(blocks.size(), at -> KEYS.compare(blocks.get(at).high(), from) >= 0);
+        int end = Searches.first(blocks.size(), at -> isPast(blocks.get(at).low(), to));
+        if (start < end) {
+          slices.add(new Run(blocks.subList(start, end)));
+        }
+      }
+      return new Merge(inOrder(slices), from, to, last);
+    }
+
+    private static boolean isPast(byte[] low, byte[] to) {
+      return to.length > 0 && KEYS.compare(low, to) >= 0;
+    }
   }
 
   /** At any one key, for runs in the order of their lower bounds. */

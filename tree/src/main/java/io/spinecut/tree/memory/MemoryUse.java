@@ -24,6 +24,8 @@ public enum MemoryUse {
   DECODERS(1 / 4.0),
   MARKUP(1 / 4.0),
   DTD_FILES(1 / 16.0, 16 << 20, Long.MAX_VALUE),
+  /** What doesn't fit goes to disk: see {@link Spill}. */
+  CHUNK_REPORTS(1 / 32.0),
 
   // A worker's.
   LARGE_REQUESTS(1 / 16.0),

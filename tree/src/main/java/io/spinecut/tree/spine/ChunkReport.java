@@ -21,7 +21,7 @@ public final class ChunkReport {
   private final int checksum;
   private final @Nullable Mismatch mismatch;
 
-  /** The census and the depth profile, packed, since a coordinator holds every chunk's report. */
+  /** The census and the depth profile, packed, since few readers need them. */
   private final byte[] statistics;
 
   /** Packed too. It is empty if an older release sealed the chunk. */

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Gathers what a manifest says of a version that is made of stored and rewritten chunks. */
@@ -21,7 +22,7 @@ final class ManifestParts {
   final Census census = new Census();
   final DepthProfile depths = new DepthProfile();
   private final List<Manifest.StoredChunk> chunks = new ArrayList<>();
-  private final List<Ranges> ranges = new ArrayList<>();
+  private final List<Supplier<Ranges>> ranges = new ArrayList<>();
   private Rim rim;
 
   ManifestParts(Rim rim) {
@@ -30,14 +31,16 @@ final class ManifestParts {
 
   void add(Manifest.StoredChunk chunk, Ranges itsRanges) {
     chunks.add(chunk);
-    ranges.add(itsRanges);
+    ranges.add(() -> itsRanges);
   }
 
   /** Their nodes must have been counted. Their files are numbered on from the first. */
   void addRewritten(List<Rewrite.Result> results, int firstNumber) {
     for (int i = 0; i < results.size(); i++) {
-      ChunkReport chunk = results.get(i).chunk();
-      add(Manifest.StoredChunk.own(firstNumber + i, chunk), chunk.ranges());
+      int at = i;
+      ChunkReport chunk = results.get(at).chunk();
+      chunks.add(Manifest.StoredChunk.own(firstNumber + at, chunk));
+      ranges.add(() -> results.get(at).chunk().ranges());
       allowFor(chunk::addTo, chunk.outlines().stream().map(Outline::rim).reduce(Rim.NONE, Rim::or));
     }
   }
@@ -68,6 +71,6 @@ final class ManifestParts {
         depths,
         rim,
         skeleton -> Crown.of(skeleton, piece -> pieces.get(piece).spine()),
-        RangeIndex.of(chunks.size(), ranges::get));
+        RangeIndex.of(chunks.size(), chunk -> ranges.get(chunk).get()));
   }
 }

@@ -44,6 +44,11 @@ record Revision(Rewrite rewrite, List<Revision.Joint> joints, Census listing, Ed
       var in = new ByteReader(bytes, 0);
       return new Report(Rewrite.Result.fromBytes(in.readSized()), Counts.read(in));
     }
+
+    /** Without unpacking the counts. */
+    static Rewrite.Result resultIn(byte[] bytes) {
+      return Rewrite.Result.fromBytes(new ByteReader(bytes, 0).readSized());
+    }
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.spinecut.tree.Rim;
 import io.spinecut.tree.Skeleton;
 import io.spinecut.tree.census.Census;
 import io.spinecut.tree.census.DepthProfile;
+import io.spinecut.tree.memory.Views;
 import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -29,7 +31,10 @@ import java.util.stream.IntStream;
  * that turns up again.
  */
 public final class Update {
-  /** Runs tasks that make no chunk, wherever their inputs are, and gives their reports. */
+  /**
+   * Runs tasks that make no chunk, wherever their inputs are, and gives their reports. The list is
+   * read again until the manifest is made, so it may keep them out of the heap.
+   */
   public interface Inspector {
     List<byte[]> run(List<UpdateTask> tasks);
   }
@@ -44,10 +49,15 @@ public final class Update {
   private final Census listing;
   private final long[] depths;
   private final Map<Integer, List<Integer>> piecesOfChunk;
-  private final Map<Integer, Inspection.Report> reports = new HashMap<>();
+
+  /** Packed, since each has a tally for every listed name. */
+  private final Map<Integer, Supplier<byte[]>> reports = new HashMap<>();
+
   private final EditedTour edited;
   private final Assembly assembly;
   private final List<UpdateTask> revisions = new ArrayList<>();
+  private long deleted;
+  private long replaced;
 
   /**
    * Throws if an edit is refused.
@@ -104,7 +114,10 @@ public final class Update {
       }
       inspect(unread);
       for (int chunk : unread) {
-        Iterator<List<Ends>> found = report(chunk).ends().iterator();
+        Inspection.Report report = report(chunk);
+        deleted += report.deleted();
+        replaced += report.replaced();
+        Iterator<List<Ends>> found = report.ends().iterator();
         piecesOf(chunk).forEach(piece -> ends.put(piece, found.next()));
       }
     }
@@ -112,8 +125,9 @@ public final class Update {
 
   private void inspect(List<Integer> chunks) {
     List<UpdateTask> tasks = chunks.stream().map(this::inspection).toList();
-    Iterator<byte[]> found = inspector.run(tasks).iterator();
-    chunks.forEach(chunk -> reports.put(chunk, Inspection.Report.fromBytes(found.next())));
+    List<byte[]> found = inspector.run(tasks);
+    IntStream.range(0, chunks.size())
+        .forEach(at -> reports.put(chunks.get(at), () -> found.get(at)));
   }
 
   private UpdateTask inspection(int chunk) {
@@ -129,17 +143,17 @@ public final class Update {
   }
 
   private Inspection.Report report(int chunk) {
-    return Objects.requireNonNull(reports.get(chunk));
+    return Inspection.Report.fromBytes(Objects.requireNonNull(reports.get(chunk)).get());
   }
 
   /** How many nodes are named for deletion. What lies inside them isn't counted for that. */
   public long deleted() {
-    return reports.values().stream().mapToLong(Inspection.Report::deleted).sum();
+    return deleted;
   }
 
   /** How many are given a value. */
   public long replaced() {
-    return reports.values().stream().mapToLong(Inspection.Report::replaced).sum();
+    return replaced;
   }
 
   /** The tasks that make the new chunks, whose files are numbered from 0. */
@@ -157,12 +171,8 @@ public final class Update {
     Counts lost = Counts.under(listing);
     Counts gained = Counts.under(listing);
     edited.changed.forEach(chunk -> lost.add(report(chunk).stored()));
-    List<Rewrite.Result> results = new ArrayList<>();
-    for (byte[] bytes : revised) {
-      var report = Revision.Report.fromBytes(bytes);
-      gained.add(report.written());
-      results.add(report.result());
-    }
+    revised.forEach(bytes -> gained.add(Revision.Report.fromBytes(bytes).written()));
+    List<Rewrite.Result> results = Views.map(revised, Revision.Report::resultIn);
     long nodes = base.nodes() - lost.nodes() + gained.nodes();
     boolean hasReadAll = survey(lost, gained);
 
@@ -192,12 +202,11 @@ public final class Update {
    */
   public Manifest finishAnew(List<byte[]> revised) {
     var parts = new ManifestParts(Rim.NONE);
-    List<Rewrite.Result> results = new ArrayList<>();
+    List<Rewrite.Result> results = Views.map(revised, Revision.Report::resultIn);
     for (byte[] bytes : revised) {
       var report = Revision.Report.fromBytes(bytes);
       report.result().chunk().addTo(parts.census, new DepthProfile());
       parts.depths.merge(report.written().depths());
-      results.add(report.result());
     }
     parts.addRewritten(results, 0);
     Manifest manifest = parts.finish(base.format(), base.sourceBytes(), assembly.pieces(results));
@@ -238,8 +247,9 @@ public final class Update {
       List<Integer> batch = shared.subList(from, to);
       inspect(batch.stream().filter(it -> !reports.containsKey(it)).toList());
       for (int chunk : batch) {
-        lost.add(report(chunk).stored());
-        gained.add(report(chunk).stored());
+        Counts stored = report(chunk).stored();
+        lost.add(stored);
+        gained.add(stored);
       }
     }
     return true;
