@@ -26,6 +26,11 @@ public record ClusterStatus(JsonObject json) {
     return json.object("catalog").optionalText("leader").filter(id -> !id.isEmpty());
   }
 
+  /** Whether the catalog has this release's format, which updates and projections need. */
+  public boolean isUpgraded() {
+    return json.object("catalog").flag("upgraded");
+  }
+
   /** Whether some worker has just started, and is not yet at its full speed. */
   public boolean isWarming() {
     return json.objects("nodes").stream().anyMatch(node -> node.flag("warming"));

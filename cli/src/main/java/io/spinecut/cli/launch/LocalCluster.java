@@ -6,9 +6,9 @@ import io.spinecut.cli.option.UsageException;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.ClusterStatus;
-import io.spinecut.client.Request;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.io.DurableFiles;
 import io.spinecut.cluster.node.Node;
 import io.spinecut.cluster.node.NodeConfig;
@@ -270,7 +270,7 @@ public final class LocalCluster {
     return group.define(id, settings);
   }
 
-  /** Returns once every coordinator answers, and each of them sees every node up. */
+  /** Returns once every coordinator answers, sees every node up, and can take an ingest. */
   public void awaitReady() throws IOException, InterruptedException {
     awaitReady(group.nodes());
   }
@@ -296,10 +296,9 @@ public final class LocalCluster {
       try {
         Set<String> missing = missing(client.status(), nodes);
         if (missing.isEmpty()) {
-          if (refusalIsFinal) {
-            // Status is served to any token that the coordinator last knew. This is not.
-            var _ = client.call(new Request("GET", "whoami"));
-          }
+          // Status needs no leader, and takes any token that the coordinator last knew. A list
+          // comes through the catalog's log, as an ingest's first step does.
+          var _ = client.documents();
           return;
         }
         if (missing.size() < fewestMissing) {
@@ -321,7 +320,7 @@ public final class LocalCluster {
     }
   }
 
-  private static Set<String> missing(ClusterStatus status, List<NodeProcess> nodes) {
+  static Set<String> missing(ClusterStatus status, List<NodeProcess> nodes) {
     Set<String> missing = new TreeSet<>();
     for (NodeProcess node : nodes) {
       if (node.role() != NodeConfig.Role.COORDINATOR) {
@@ -335,6 +334,19 @@ public final class LocalCluster {
     }
     if (status.leader().isEmpty()) {
       missing.add("a catalog leader");
+    }
+    if (!status.isUpgraded()) {
+      missing.add("the catalog's newest format");
+    }
+    // A worker that answers again takes no copies until the catalog no longer has it as dead.
+    long willing =
+        status.nodes().stream()
+            .filter(it -> it.role().equals("worker") && it.state().equals("up"))
+            .map(ClusterStatus.Member::machine)
+            .distinct()
+            .count();
+    if (willing >= Conventions.COPIES && !status.acceptsIngest()) {
+      missing.add("workers that take copies");
     }
     return missing;
   }
