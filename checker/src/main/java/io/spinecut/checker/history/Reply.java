@@ -21,6 +21,11 @@ public record Reply(String coordinator, long start, long end, int status, JsonNo
         || ((status == 429 || status == 503) && body.at("/error/retryable").asBoolean());
   }
 
+  /** Such a change was not carried out, and never will be. */
+  public boolean wasOvertaken() {
+    return status == 409 && code().equals("REQUEST_OVERTAKEN");
+  }
+
   public String code() {
     return body.at("/error/code").asText();
   }

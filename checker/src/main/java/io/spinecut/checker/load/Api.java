@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -42,6 +43,7 @@ public final class Api implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration PATIENCE = Duration.ofSeconds(8);
   private static final Duration INGEST_PATIENCE = Duration.ofSeconds(40);
+  private static final int MOST_TICKETS = 100;
 
   /** What an ingest stores. {@code ifMatch} is 0 for no condition. */
   record Upload(String document, String key, Recipe recipe, long ifMatch) {}
@@ -363,9 +365,9 @@ public final class Api implements AutoCloseable {
 
   Reply retain(String url, String document, int keep) throws InterruptedException {
     String body = JSON.createObjectNode().put("keepVersions", keep).toString();
-    Reply reply = ticketed(url, "PUT", "/v1/documents/" + document + "/retention?", body);
-    history.add(new Event.Retain(document, keep, reply));
-    return reply;
+    String path = "/v1/documents/" + document + "/retention?";
+    return ticketed(
+        url, "PUT", path, body, it -> history.add(new Event.Retain(document, keep, it)));
   }
 
   void cancel(String url, Ask ask) throws InterruptedException {
@@ -374,40 +376,57 @@ public final class Api implements AutoCloseable {
   }
 
   Reply remove(String url, String document, long version) throws InterruptedException {
-    Reply reply = removeUnrecorded(url, document, version);
-    history.add(new Event.Remove(document, version, reply));
-    return reply;
+    return remove(
+        url, document, version, it -> history.add(new Event.Remove(document, version, it)));
   }
 
   /** Removes one version, or all if that is 0. */
   Reply removeUnrecorded(String url, String document, long version) throws InterruptedException {
+    return remove(url, document, version, _ -> {});
+  }
+
+  private Reply remove(String url, String document, long version, Consumer<Reply> eachTry)
+      throws InterruptedException {
     String path = "/v1/documents/" + document + (version == 0 ? "?" : "?version=" + version + "&");
-    return ticketed(url, "DELETE", path, "");
+    return ticketed(url, "DELETE", path, "", eachTry);
+  }
+
+  /** A removal under {@code /v1} with a condition in place of a ticket. Not recorded. */
+  Reply removeIfLatest(String url, String path, long latest) throws InterruptedException {
+    var request = request(url, "/v1" + path).header("If-Match", Long.toString(latest));
+    return send(url, request.DELETE(), PATIENCE);
   }
 
   /** Begins a purge, and follows it for as long as this coordinator answers. Not recorded. */
   Reply purge(String url, String document) throws InterruptedException {
     String path = "/documents/" + document + "/purge";
-    Reply reply = ticketed(url, "POST", "/v1" + path + "?wait=0&", "");
+    Reply reply = ticketed(url, "POST", "/v1" + path + "?wait=0&", "", _ -> {});
     while (reply.status() == 202) {
       reply = call(url, "POST", path + "/wait?wait=3000", Map.of());
     }
     return reply;
   }
 
-  /** Takes a ticket first, and another whenever a change overtakes it. */
-  private Reply ticketed(String url, String method, String pathBeforeTicket, String body)
+  /** Takes a ticket first, and another if a change overtakes it. */
+  private Reply ticketed(
+      String url, String method, String pathBeforeTicket, String body, Consumer<Reply> eachTry)
       throws InterruptedException {
-    while (true) {
+    for (int tries = 1; ; tries++) {
       Reply ticket = send(url, request(url, "/v1/ticket"), PATIENCE);
       if (!ticket.succeeded()) {
+        eachTry.accept(ticket);
         return ticket;
       }
       var request =
           request(url, pathBeforeTicket + "ticket=" + ticket.body().path("ticket").asText())
               .method(method, HttpRequest.BodyPublishers.ofString(body));
       Reply reply = send(url, request, PATIENCE);
-      if (!reply.code().equals("REQUEST_OVERTAKEN")) {
+      eachTry.accept(reply);
+      if (!reply.wasOvertaken()) {
+        return reply;
+      }
+      if (tries == MOST_TICKETS) {
+        history.observe(Promise.ONLY_RETRYABLE_ERRORS, false, "always overtaken: " + reply);
         return reply;
       }
     }

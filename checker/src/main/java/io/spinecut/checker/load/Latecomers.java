@@ -14,7 +14,12 @@ import java.util.Random;
 public final class Latecomers {
   private static final int STEPS = 20;
 
-  private record Change(String method, String path, String body) {}
+  /** {@code ifMatch} is 0 for no condition. */
+  private record Change(String method, String path, String body, long ifMatch) {
+    Change(String method, String path, String body) {
+      this(method, path, body, 0);
+    }
+  }
 
   private final Api api;
   private final String path;
@@ -34,7 +39,8 @@ public final class Latecomers {
           keep = random.nextInt(3);
           make(client, ticketed(client, "PUT", "/retention?", "{\"keepVersions\":" + keep + "}"));
         }
-        case 3, 4 -> {
+        case 4 -> removeIfLatest(client, random.nextInt(versions.size()));
+        case 3 -> {
           long version = versions.remove(random.nextInt(versions.size()));
           make(client, ticketed(client, "DELETE", "?version=" + version + "&", ""));
         }
@@ -64,6 +70,17 @@ public final class Latecomers {
     versions.add(reply.version());
   }
 
+  /** Without a ticket, the repeat of a removal whose reply was lost finds its version gone. */
+  private void removeIfLatest(Client client, int index) throws InterruptedException {
+    long latest = versions.getLast();
+    var change = new Change("DELETE", path + "?version=" + versions.remove(index), "", latest);
+    Reply reply = send(client, change);
+    observe(
+        reply.succeeded() || reply.status() == 404 || reply.code().equals("VERSION_MISMATCH"),
+        "%s got %s".formatted(change, reply));
+    copies.add(change);
+  }
+
   private void removeAll(Client client) throws InterruptedException {
     make(client, ticketed(client, "DELETE", "?", ""));
     versions.clear();
@@ -87,6 +104,9 @@ public final class Latecomers {
   }
 
   private Reply send(Client client, Change change) throws InterruptedException {
+    if (change.ifMatch != 0) {
+      return client.persist(url -> api.removeIfLatest(url, change.path, change.ifMatch));
+    }
     String key = Client.newId();
     byte[] body = change.body.getBytes(StandardCharsets.UTF_8);
     return client.persist(url -> api.underKey(url, key, change.method, change.path, body));

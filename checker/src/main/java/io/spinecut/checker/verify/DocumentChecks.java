@@ -22,9 +22,11 @@ final class DocumentChecks {
     facts.all(Event.Listing.class).forEach(this::checkListing);
     facts
         .all(Event.Retain.class)
-        .forEach(retain -> Verifier.requireExplained(verdict, retain, false));
+        .forEach(
+            retain -> Verifier.requireExplained(verdict, retain, retain.reply().wasOvertaken()));
     for (Event.Remove remove : facts.all(Event.Remove.class)) {
-      Verifier.requireExplained(verdict, remove, Verifier.saysMissing(remove.reply()));
+      Verifier.requireExplained(
+          verdict, remove, Verifier.saysMissing(remove.reply()) || remove.reply().wasOvertaken());
     }
   }
 

@@ -42,7 +42,7 @@ final class Facts {
 
   Facts(List<Event> events) {
     this.events = events;
-    retentions = all(Event.Retain.class);
+    retentions = all(Event.Retain.class).stream().filter(it -> !it.reply().wasOvertaken()).toList();
     injections =
         events.stream()
             .filter(Event.Injection.class::isInstance)
@@ -58,7 +58,9 @@ final class Facts {
       }
     }
     for (Event.Remove remove : all(Event.Remove.class)) {
-      removals(remove.document()).add(remove);
+      if (!remove.reply().wasOvertaken()) {
+        removals(remove.document()).add(remove);
+      }
     }
     for (Event.Page page : all(Event.Page.class)) {
       if (page.reply().succeeded()) {
