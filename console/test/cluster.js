@@ -2,12 +2,15 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 const LAUNCHER = fileURLToPath(new URL("../../spinecut", import.meta.url));
+const MOST_REPEATS = 10;
 
 export class Cluster {
   #folder = mkdtempSync(join(tmpdir(), "spinecut-console-"));
@@ -44,18 +47,25 @@ export class Cluster {
   }
 
   /**
-   * A request by the administrator, which must succeed.
+   * A request by the administrator, which must succeed. As the protocol asks, it is repeated under
+   * its key, on the next coordinator, for as long as its error is retryable.
    *
    * @param {string} method
    * @param {string} path below /v1
    * @param {string} [body]
    */
   async call(method, path, body) {
-    const headers = { Authorization: `Bearer ${this.token}` };
-    const response = await fetch(`${this.url}/v1/${path}`, { method, headers, body });
-    const reply = await response.json();
-    assert.ok(response.ok, JSON.stringify(reply));
-    return reply;
+    const headers = { Authorization: `Bearer ${this.token}`, "Idempotency-Key": randomUUID() };
+    for (let tries = 0; ; tries++) {
+      const url = `${this.urls[tries % this.urls.length]}/v1/${path}`;
+      const response = await fetch(url, { method, headers, body });
+      const reply = await response.json();
+      if (response.ok) return reply;
+      const failure = `${method} ${url} got ${response.status}: ${JSON.stringify(reply)}`;
+      console.error(failure);
+      assert.ok(reply.error.retryable && tries < MOST_REPEATS, failure);
+      await setTimeout(1000);
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +17,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,6 +30,11 @@ record ApiUser(HttpClient http, URI url, String token) {
 
   static final ObjectMapper MAPPER = new ObjectMapper();
   private static final HttpClient PLAIN = builder().build();
+
+  /** A stall of the host's disk or cores can cause these at any time, with no fault injected. */
+  private static final Set<String> STALLS = Set.of("AUDIT_UNAVAILABLE", "CATALOG_UNAVAILABLE");
+
+  private static final int MOST_TRIES = 8;
 
   record Reply(int status, String body) {
     JsonNode json() {
@@ -100,8 +108,11 @@ record ApiUser(HttpClient http, URI url, String token) {
     return send("POST", path, MAPPER.valueToTree(body).toString());
   }
 
+  /** Repeats the request under its key after a stall, as the protocol asks of a client. */
   JsonNode ingest(String document, String xml) {
-    return send("PUT", "/v1/documents/" + document, xml).expect(201);
+    String[] key = {"Idempotency-Key", UUID.randomUUID().toString()};
+    return repeated(STALLS, () -> sendOnce("PUT", "/v1/documents/" + document, xml, key))
+        .expect(201);
   }
 
   Reply commit(String uploadPath, String source, String... headers) {
@@ -146,8 +157,28 @@ record ApiUser(HttpClient http, URI url, String token) {
         : path;
   }
 
-  /** {@code headers} has names and values in turn. */
+  /**
+   * {@code headers} has names and values in turn. A request whose audit line wasn't synced in time
+   * has not started, so it is sent again. Any other refusal is the caller's to judge.
+   */
   Reply send(String method, String path, String body, String... headers) {
+    return repeated(Set.of("AUDIT_UNAVAILABLE"), () -> sendOnce(method, path, body, headers));
+  }
+
+  private static Reply repeated(Set<String> codes, Supplier<Reply> request) {
+    Reply reply = request.get();
+    for (int tries = 1;
+        tries < MOST_TRIES
+            && reply.status() == 503
+            && codes.stream().anyMatch(reply.body()::contains);
+        tries++) {
+      Concurrency.system().sleep(Duration.ofSeconds(tries));
+      reply = request.get();
+    }
+    return reply;
+  }
+
+  private Reply sendOnce(String method, String path, String body, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url.resolve(withTasksForRepeats(method, path, body)))
             .timeout(Duration.ofMinutes(2))

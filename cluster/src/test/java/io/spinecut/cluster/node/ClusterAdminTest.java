@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -31,8 +32,7 @@ class ClusterAdminTest {
   /** Users ask the other coordinator. */
   private final ApiUser admin = cluster.admin("c1");
 
-  private volatile boolean hasHeldATask;
-  private volatile boolean hasStoppedATask;
+  private final AtomicInteger heldTasks = new AtomicInteger();
 
   @BeforeAll
   static void start(@TempDir Path dir) {
@@ -54,13 +54,11 @@ class ClusterAdminTest {
   private void holdTasks() {
     cluster.fault =
         (_, cancelled) -> {
-          hasHeldATask = true;
+          heldTasks.incrementAndGet();
           while (!cancelled.getAsBoolean() && !TestCluster.Fault.NONE.equals(cluster.fault)) {
             LockSupport.parkNanos(1_000_000);
           }
-          if (cancelled.getAsBoolean()) {
-            hasStoppedATask = true;
-          }
+          heldTasks.decrementAndGet();
         };
   }
 
@@ -99,7 +97,7 @@ class ClusterAdminTest {
     bo.query("same", "shared-a", "count(//a)").expect(200);
     holdTasks();
     ada.submit("same", "shared-a", "count(//r/a) + 1").expect(202);
-    await(() -> hasHeldATask);
+    await(() -> heldTasks.get() > 0);
     assertThat(listed("")).startsWith("ada same running", "bo same done");
     assertThat(listed("?user=ada")).containsExactly("ada same running");
 
@@ -109,7 +107,7 @@ class ClusterAdminTest {
     admin.delete(QUERIES + "/same?user=ada").expect(200);
     assertThat(listed("")).startsWith("ada same cancelled", "bo same done");
     assertThat(ada.get("/v1/queries/same?wait=60000").body()).contains("QUERY_CANCELLED");
-    await(() -> hasStoppedATask);
+    await(() -> heldTasks.get() == 0);
     assertThat(auditLines())
         .anyMatch(it -> it.contains("DELETE " + QUERIES) && it.contains("\"owner\":\"ada\""))
         .anyMatch(it -> it.contains("GET " + QUERIES));

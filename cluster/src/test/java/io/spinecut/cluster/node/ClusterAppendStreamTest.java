@@ -26,9 +26,6 @@ class ClusterAppendStreamTest {
   void start(@TempDir Path dir) {
     cluster = new TestCluster(dir);
     users = List.of(cluster.admin("c1"), cluster.newUser("q1", "ada", "write"));
-    for (ApiUser user : users) {
-      TestCluster.await(() -> user.get("/v1/status").json().at("/catalog/upgraded").asBoolean());
-    }
   }
 
   @AfterAll

@@ -28,10 +28,6 @@ class ClusterAppendTest {
   void start(@TempDir Path dir) {
     cluster = new TestCluster(dir);
     admin = cluster.admin("c1");
-    for (String coordinator : List.of("c1", "q1")) {
-      TestCluster.await(() ->
-          cluster.admin(coordinator).get("/v1/status").json().at("/catalog/upgraded").asBoolean());
-    }
   }
 
   @AfterAll

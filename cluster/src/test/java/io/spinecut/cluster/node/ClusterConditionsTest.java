@@ -22,7 +22,6 @@ class ClusterConditionsTest {
   void start(@TempDir Path dir) {
     cluster = new TestCluster(dir);
     admin = cluster.admin("q1");
-    TestCluster.await(() -> admin.get("/v1/status").json().at("/catalog/upgraded").asBoolean());
     admin.ingest("d", "<r>1</r>");
     admin.ingest("d", "<r>2</r>");
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,13 +117,13 @@ class ClusterExchangeTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aWorkerThatDiesCostsOnlyItsShare(int round) {
-    checkOneShareIsRepeated(round, () -> cluster.stop("w2"));
+    checkOneShareIsRepeated(round, cluster::stop);
   }
 
   /** The first round is the hop, so it dies with rows that others have sent it. */
   @Test
   void aWorkerThatDiesWithForwardedRowsCostsOnlyItsShare() {
-    checkOneShareIsRepeated(2, () -> cluster.stop("w2"));
+    checkOneShareIsRepeated(2, cluster::stop);
   }
 
   /** It is back under its name before anyone has missed it, with nothing in hand. */
@@ -129,9 +131,9 @@ class ClusterExchangeTest {
   void aWorkerThatRestartsCostsOnlyItsShare() {
     checkOneShareIsRepeated(
         1,
-        () -> {
-          cluster.stop("w2");
-          cluster.start("w2", Map.of());
+        worker -> {
+          cluster.stop(worker);
+          cluster.start(worker, Map.of());
         });
   }
 
@@ -154,7 +156,7 @@ class ClusterExchangeTest {
   }
 
   /** The fault comes before any task of a round of the exchange has run. */
-  private void checkOneShareIsRepeated(int round, Runnable fault) {
+  private void checkOneShareIsRepeated(int round, Consumer<String> fault) {
     Set<ByteBuffer> rounds = new HashSet<>();
     var done = new CompletableFuture<Boolean>();
     cluster.beforePartition =
@@ -162,8 +164,12 @@ class ClusterExchangeTest {
           synchronized (rounds) {
             if (rounds.add(ByteBuffer.wrap(shared)) && rounds.size() == round) {
               var _ =
-                  CompletableFuture.runAsync(fault, Thread::startVirtualThread)
-                      .thenRun(() -> done.complete(true));
+                  done.completeAsync(
+                      () -> {
+                        fault.accept(aWorkerWithGroups());
+                        return true;
+                      },
+                      Thread::startVirtualThread);
             }
             if (rounds.size() < round) {
               return;
@@ -182,6 +188,19 @@ class ClusterExchangeTest {
             .mapToInt(it -> it.path("tasks").asInt())
             .sum();
     assertThat(repeated).as("chunks read again, in %s", timeline).isBetween(1, chunks - 1);
+  }
+
+  /** On a busy host others may have taken over all of some worker's first pass. */
+  private String aWorkerWithGroups() {
+    JsonNode running = user.get("/v1/queries/q?wait=0").expect(202);
+    return running
+        .findPath("timeline")
+        .at("/0/workers")
+        .valueStream()
+        .filter(it -> it.path("results").asInt() > 0)
+        .map(it -> it.path("worker").asText())
+        .min(Comparator.naturalOrder())
+        .orElseThrow(() -> new AssertionError(running));
   }
 
   private JsonNode ask() {

@@ -1,10 +1,13 @@
 package io.spinecut.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,6 +48,24 @@ class ClusterRewriteTest {
   void ingestTwoRows() {
     name = "d" + ++documents + "-rows";
     replace("{\"id\":1}\n{\"id\":2}");
+  }
+
+  @Test
+  void anAppendWaitsForItAndGoesOnTop() {
+    append().expect(201); // A coordinator's first append is slow enough to seem to wait.
+    var append = new CompletableFuture<ApiUser.Reply>();
+    var reply =
+        whileItReads(
+            () -> dropFirstRow(user),
+            () -> {
+              var _ = append.completeAsync(this::append, Thread::startVirtualThread);
+              assertThatThrownBy(() -> append.get(2, TimeUnit.SECONDS))
+                  .isInstanceOf(TimeoutException.class);
+            });
+
+    long rewritten = reply.expect(201).path("version").asLong();
+    assertThat(append.join().expect(201).path("version").asLong()).isEqualTo(rewritten + 1);
+    assertThat(ids()).isEqualTo("233");
   }
 
   @Test

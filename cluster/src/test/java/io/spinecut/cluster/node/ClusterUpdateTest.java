@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ClusterUpdateTest {
   private static final int ROWS = 6_000;
-  private static final int UPLOAD_ID_LENGTH = 32;
   private static final String[] KEY = {"Idempotency-Key", "k"};
 
   private TestCluster cluster;
@@ -85,18 +84,31 @@ class ClusterUpdateTest {
     }
   }
 
+  /**
+   * In a cluster of its own, all new files are the update's. A spare copy goes in the background.
+   */
   @Test
-  void oneNodeTakesOneChunkOnThreeWorkers() {
-    Set<String> before =
-        cluster.heldFiles().stream().map(it -> uploadOf(it)).collect(Collectors.toSet());
-    update("replace value of node /json/_[id = 3000]/who with 'x'").expect(201);
+  void oneNodeTakesOneChunkOnThreeWorkers(@TempDir Path dir) {
+    try (var own = new TestCluster(dir)) {
+      ApiUser writer = own.admin("c1");
+      writer.send("PUT", path("?format=jsonl"), rows(_ -> true)).expect(201);
+      Set<String> before =
+          own.heldFiles().stream().map(it -> uploadOf(it)).collect(Collectors.toSet());
+      String change = body("replace value of node /json/_[id = 3000]/who with 'x'");
+      writer.send("POST", path("/update?wait=60000"), change).expect(201);
 
-    assertThat(cluster.heldFiles())
-        .filteredOn(it -> !before.contains(uploadOf(it)) && !it.toString().contains("-drafts"))
-        // Earlier tests' documents may be compacted meanwhile, under IDs that have a suffix.
-        .filteredOn(it -> uploadOf(it).length() == UPLOAD_ID_LENGTH)
-        .extracting(it -> it.getFileName().toString().split("-", 2)[0])
-        .containsExactlyInAnyOrder("chunk", "chunk", "chunk", "manifest", "manifest", "manifest");
+      Supplier<List<String>> made =
+          () ->
+              own.heldFiles().stream()
+                  .filter(
+                      it -> !before.contains(uploadOf(it)) && !it.toString().contains("-drafts"))
+                  .map(it -> it.getFileName().toString())
+                  .toList();
+      TestCluster.await(() -> made.get().size() <= 3 * Set.copyOf(made.get()).size());
+      assertThat(made.get())
+          .extracting(it -> it.split("-", 2)[0])
+          .containsExactlyInAnyOrder("chunk", "chunk", "chunk", "manifest", "manifest", "manifest");
+    }
   }
 
   @Test

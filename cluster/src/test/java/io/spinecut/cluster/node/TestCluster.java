@@ -31,6 +31,7 @@ final class TestCluster implements AutoCloseable {
 
   static final List<String> WORKERS = List.of("w1", "w2", "w3", "w4");
 
+  private static final List<String> COORDINATORS = List.of("c1", "q1");
   private static final String SLICE_BYTES = "spinecut.storage.maxSliceBytes";
 
   final Path dir;
@@ -59,6 +60,7 @@ final class TestCluster implements AutoCloseable {
     start("q1", Map.of());
     WORKERS.forEach(worker -> start(worker, Map.of()));
     awaitWorkers();
+    awaitChanges();
   }
 
   /** The small documents that this coordinator stores then have many chunks. */
@@ -128,8 +130,19 @@ final class TestCluster implements AutoCloseable {
   }
 
   void awaitWorkers() {
-    for (String coordinator : List.of("c1", "q1")) {
+    for (String coordinator : COORDINATORS) {
       await(() -> WORKERS.stream().allMatch(id -> state(coordinator, id).equals("up")));
+    }
+  }
+
+  /** The catalog's format is raised in the background, and most changes need the newest. */
+  private void awaitChanges() {
+    for (String coordinator : COORDINATORS) {
+      await(() -> {
+        JsonNode status = admin(coordinator).get("/v1/status").json();
+        return status.path("acceptsIngest").asBoolean()
+            && status.at("/catalog/upgraded").asBoolean();
+      });
     }
   }
 

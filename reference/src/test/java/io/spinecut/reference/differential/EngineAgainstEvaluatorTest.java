@@ -61,7 +61,7 @@ class EngineAgainstEvaluatorTest {
 
   @Test
   void timesAndComparedRecordsAgree() {
-    check("times", 100, 0.03, seed -> Cases.ofTimes(seed, false));
+    check("times", 200, 0.03, seed -> Cases.ofTimes(seed, false));
   }
 
   @Test
