@@ -126,6 +126,7 @@ final class EveryCommand {
     catalog.shelveProjection(document, "e", Duration.ofHours(1), "too large");
     catalog.countProjectionUses(name, 2);
     catalog.failProjection(new ProjectionName(document, "b", name.version()), bytes("no rows"));
+    Samples.begin(catalog, new ProjectionName(document, "c", name.version()).toString(), "");
     catalog.dropProjection(document, "c");
     long next = ingest(catalog, document).getNumber();
     ingest(catalog, new ProjectionName(document, "a", next).toString());

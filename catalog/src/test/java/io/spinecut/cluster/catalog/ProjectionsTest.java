@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A build is published only for a version that is kept, and goes with that. */
 class ProjectionsTest {
@@ -109,6 +111,32 @@ class ProjectionsTest {
     ingest(catalog, "doc");
     assertThatThrownBy(() -> commit(catalog, late)).hasMessageContaining("no projection");
     assertThat(sourcesInView()).isEmpty();
+  }
+
+  private Upload.State stateOf(Upload upload) {
+    return catalog.upload(upload.getId()).orElseThrow().getState();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"removal", "drop", "retention", "version's removal", "later build"})
+  void aBuildThatCannotCommitIsAbortedAtOnce(String cause) {
+    ingest(catalog, "doc2");
+    catalog.addProjection(ProjectionEntry.newBuilder().setDocument("doc2").setId("p").build());
+    Upload other = begin(catalog, new ProjectionName("doc2", "p", 1).toString(), "");
+    Upload stopped = begin(catalog, build(1), "");
+    ingest(catalog, "doc");
+    assertThat(stateOf(stopped)).isEqualTo(Upload.State.OPEN);
+
+    switch (cause) {
+      case "removal" -> catalog.removeDocument("doc");
+      case "drop" -> catalog.dropProjection("doc", "p");
+      case "retention" -> catalog.setRetention("doc", 1);
+      case "version's removal" -> catalog.removeVersion("doc", 1);
+      default -> ingest(catalog, build(2));
+    }
+    assertThat(stateOf(stopped)).isEqualTo(Upload.State.ABORTED);
+    assertThat(stateOf(other)).isEqualTo(Upload.State.OPEN);
+    assertThatThrownBy(() -> begin(catalog, build(1), "")).hasMessageContaining("projection");
   }
 
   private ProjectionEntry add(String id, boolean isAutomatic) {

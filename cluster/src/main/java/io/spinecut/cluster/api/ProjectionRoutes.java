@@ -110,7 +110,7 @@ public final class ProjectionRoutes {
       json.put("failure", entry.getFailure().toStringUtf8());
     }
     ArrayNode columns = json.putArray("columns");
-    if (entry.hasBuild()) {
+    if (ProjectionChooser.hasOwnBuild(entry)) {
       Column.all(ProjectionChooser.describe(entry.getBuild()).columns())
           .filter(it -> it.column().kind() != Column.Kind.PARTIAL)
           .forEach(it -> columns.add(it.path()));

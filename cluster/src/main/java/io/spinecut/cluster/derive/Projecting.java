@@ -2,6 +2,7 @@ package io.spinecut.cluster.derive;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.cluster.rounds.Crew;
 import io.spinecut.cluster.rounds.Slices;
 import io.spinecut.cluster.rounds.SortedRows;
@@ -97,6 +98,7 @@ public final class Projecting implements Derivation {
     return new Outcome(
         Origin.newBuilder()
             .setRows(runs.stream().mapToLong(Run::rows).sum())
+            .setProjectionRevision(ProjectionChooser.REVISION)
             .setProjection(ByteString.copyFrom(plan.counted(sizes).toBytes())),
         List.of());
   }

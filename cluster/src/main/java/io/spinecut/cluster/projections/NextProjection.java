@@ -3,6 +3,7 @@ package io.spinecut.cluster.projections;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.query.projection.Definition;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,7 +26,7 @@ record NextProjection(List<ProjectionEntry> known, List<String> tried, long now)
       List<ProjectionEntry> alike =
           known.stream()
               .filter(it -> it.getShelvedUntil() == 0 || it.getShelvedUntil() > now)
-              .filter(it -> definitionOf(it).isLike(wanted))
+              .filter(it -> isLike(it, wanted))
               .toList();
       List<ProjectionEntry> covering =
           alike.stream().filter(it -> isLive(it) && definitionOf(it).includes(wanted)).toList();
@@ -39,6 +40,15 @@ record NextProjection(List<ProjectionEntry> known, List<String> tried, long now)
       }
     }
     return Optional.empty();
+  }
+
+  /** An earlier release may have accepted a definition that this one refuses. */
+  private static boolean isLike(ProjectionEntry entry, Definition wanted) {
+    try {
+      return definitionOf(entry).isLike(wanted);
+    } catch (SpinecutException _) {
+      return false;
+    }
   }
 
   /**

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.cluster.queries.UnservedQuery;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.cluster.storage.VersionInfo;
@@ -134,7 +135,7 @@ public final class ProjectionAdvisor {
     String document = run.version().getDocument();
     List<String> tried =
         run.known().stream()
-            .filter(it -> it.getSourceVersion() == run.version().getNumber())
+            .filter(it -> ProjectionChooser.isReadyFor(it, run.version()))
             .map(ProjectionEntry::getId)
             .toList();
     // The view may lack what the query before this one has led to.

@@ -96,6 +96,9 @@ public final class ProjectionBuilder {
     var name = new ProjectionName(entry.getDocument(), entry.getId(), entry.getLatestVersion());
     String fault = "";
     try {
+      if (ProjectionState.hasForeignBuild(entry)) {
+        catalog.discardProjectionBuild(entry.getDocument(), entry.getBuild().getUploadId());
+      }
       begin(name, entry.getBegunAt());
       view.refresh();
     } catch (SpinecutException e) {

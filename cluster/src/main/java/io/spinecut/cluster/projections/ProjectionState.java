@@ -1,6 +1,7 @@
 package io.spinecut.cluster.projections;
 
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import io.spinecut.cluster.queries.ProjectionChooser;
 
 /** How a projection stands with its document's latest version. */
 public enum ProjectionState {
@@ -15,9 +16,17 @@ public enum ProjectionState {
     if (entry.getShelvedUntil() != 0) {
       return entry.getFailure().isEmpty() ? DROPPED : FAILED;
     }
+    if (hasForeignBuild(entry)) {
+      return PENDING;
+    }
     if (entry.getSourceVersion() == entry.getLatestVersion()) {
       return READY;
     }
     return entry.getFailedVersion() == entry.getLatestVersion() ? FAILED : PENDING;
+  }
+
+  /** Whether another revision of the engine has built it. */
+  static boolean hasForeignBuild(ProjectionEntry entry) {
+    return entry.hasBuild() && !ProjectionChooser.hasOwnBuild(entry);
   }
 }

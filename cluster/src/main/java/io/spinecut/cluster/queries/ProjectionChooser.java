@@ -25,9 +25,16 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds the cheapest way to answer a query. It goes by the coordinator's view and its own runs. */
 public final class ProjectionChooser {
+  private static final Logger LOG = LoggerFactory.getLogger(ProjectionChooser.class);
+
+  /** An engine that answers otherwise may give rows other keys, so it reads only its own builds. */
+  public static final int REVISION = Outcomes.ENGINE;
+
   /** After a fault, queries read the source for so long. */
   private static final Duration SHUNNED = Duration.ofSeconds(30);
 
@@ -71,7 +78,19 @@ public final class ProjectionChooser {
     this.unserved = unserved;
   }
 
-  /** What a build holds. */
+  /** Whether it has a build that this engine can read. Any other has to be built again. */
+  public static boolean hasOwnBuild(ProjectionEntry entry) {
+    return entry.hasBuild()
+        && VersionInfo.of(entry.getBuild()).origin().stream()
+            .anyMatch(it -> it.getProjectionRevision() == REVISION);
+  }
+
+  /** Whether it can answer for a version. */
+  public static boolean isReadyFor(ProjectionEntry entry, Version version) {
+    return entry.getSourceVersion() == version.getNumber() && hasOwnBuild(entry);
+  }
+
+  /** What one of this engine's builds holds. */
   public static Projection describe(Version build) {
     return Projection.fromBytes(
         VersionInfo.of(build).origin().orElseThrow().getProjection().toByteArray());
@@ -108,10 +127,7 @@ public final class ProjectionChooser {
       return "no projection: none serves a query that uses documents' names or random()";
     }
     List<String> built =
-        known.stream()
-            .filter(it -> it.getSourceVersion() == version.getNumber())
-            .map(ProjectionEntry::getId)
-            .toList();
+        known.stream().filter(it -> isReadyFor(it, version)).map(ProjectionEntry::getId).toList();
     String reason =
         built.isEmpty()
             ? "none is built for this version"
@@ -132,19 +148,27 @@ public final class ProjectionChooser {
   /** The smallest that can answer the query, of those that aren't shunned if there are any. */
   Optional<Choice> match(List<ProjectionEntry> known, Query query, Version version, Layout layout) {
     return known.stream()
-        .filter(it -> it.getSourceVersion() == version.getNumber())
+        .filter(it -> isReadyFor(it, version))
         .sorted(
             Comparator.comparing((ProjectionEntry it) -> isShunned(it.getBuild()))
                 .thenComparing(SMALLEST_FIRST))
-        .flatMap(entry -> {
-          Version build = entry.getBuild();
-          var name = new ProjectionName(version.getDocument(), entry.getId(), version.getNumber());
-          return query
-              .on(described.get(build.getUploadId(), _ -> describe(build)), layout)
-              .map(it -> new Choice(name, build, it))
-              .stream();
-        })
+        .flatMap(entry -> match(entry, query, version, layout).stream())
         .findFirst();
+  }
+
+  /** The source can answer whatever goes wrong here. */
+  private Optional<Choice> match(
+      ProjectionEntry entry, Query query, Version version, Layout layout) {
+    Version build = entry.getBuild();
+    var name = new ProjectionName(version.getDocument(), entry.getId(), version.getNumber());
+    try {
+      return query
+          .on(described.get(build.getUploadId(), _ -> describe(build)), layout)
+          .map(it -> new Choice(name, build, it));
+    } catch (RuntimeException | StackOverflowError e) {
+      LOG.warn("projection {} could not be matched with a query: {}", name, e.getClass().getName());
+      return Optional.empty();
+    }
   }
 
   /** Throws if the source has names for which the query is refused. */

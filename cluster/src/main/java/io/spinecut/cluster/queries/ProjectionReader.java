@@ -71,7 +71,7 @@ final class ProjectionReader {
         chooser.noteUse(chosen);
       }
       return Optional.of(opened.run(chosen.query(), page, pin));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       if (isStopped.getAsBoolean()) {
         throw e;
       }

@@ -65,6 +65,13 @@ class StoredFolderTest {
     assertThat(ada.query("answered", "list", TOTAL).answer()).isEqualTo("55");
     assertThat(ada.query("new", "list", TOTAL).answer()).isEqualTo("4501500");
     if (hasProjection()) {
+      // An earlier revision's build is not ready, and is built again unasked.
+      TestCluster.await(() ->
+          ada.get("/v1/documents/list/projections")
+              .json()
+              .at("/projections/0/state")
+              .asText()
+              .equals("ready"));
       ApiUser.Reply groups = ada.query("groups", "list", StoredFolder.GROUPS);
       assertThat(groups.answer()).isEqualTo("3000");
       assertThat(groups.json().at("/stats/projections")).isNotEmpty();

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.formats.input.SkippedLines;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +22,10 @@ class ProjectionBudgetTest {
   private static final long NOW = Duration.ofDays(100).toMillis();
 
   private static Version storing(long bytes) {
+    return storing(bytes, ProjectionChooser.REVISION);
+  }
+
+  private static Version storing(long bytes, int revision) {
     ByteString info =
         new VersionInfo(
                 FileName.of(FileName.Kind.MANIFEST, 0, new byte[1]),
@@ -33,7 +39,7 @@ class ProjectionBudgetTest {
                 OptionalInt.empty(),
                 "",
                 SkippedLines.NONE,
-                Optional.empty())
+                Optional.of(Origin.newBuilder().setProjectionRevision(revision).build()))
             .toBytes();
     return Version.newBuilder().setInfo(info).build();
   }
@@ -64,6 +70,15 @@ class ProjectionBudgetTest {
     assertThat(excess(built("large", 70, 5), built("small", 40, 0))).containsExactly("small");
     assertThat(excess(built("old", 70, 5).setAddedAt(0), built("new", 70, 0)))
         .containsExactly("old");
+  }
+
+  @Test
+  void aBuildOfAnotherRevisionIsPending() {
+    assertThat(ProjectionState.of(built("a", 1, 0).build())).isEqualTo(ProjectionState.READY);
+    for (int revision : List.of(0, ProjectionChooser.REVISION + 1)) {
+      assertThat(ProjectionState.of(built("a", 1, 0).setBuild(storing(1, revision)).build()))
+          .isEqualTo(ProjectionState.PENDING);
+    }
   }
 
   @Test

@@ -79,7 +79,7 @@ public final class CatalogState {
     placementRules = new Placements(timeline, members, placements);
     documents = new Documents(store, timeline, tallies, placementRules, placements, uploadRecords);
     uploads = new Uploads(store, timeline, tallies, placementRules, documents, uploadRecords);
-    projections = new Projections(store, timeline, feed, documents);
+    projections = new Projections(store, timeline, feed, documents, uploads);
     restorations = new Restorations(store, timeline, placementRules, documents, uploads);
     tokens = new TokenTable(store, timeline, tallies, feed);
     ledger = new Ledger(store, timeline, tallies, documents, tokens);
@@ -421,7 +421,10 @@ public final class CatalogState {
       case RECALL -> result.setWorkerList(workerLists.recall(command.getRecall()));
       case LIST_MEMBERS -> result.addAllMembers(members.list(command, result));
       case ACQUIRE_LEASE -> result.setGranted(members.acquire(command.getAcquireLease()));
-      case BEGIN_UPLOAD -> result.setUpload(uploads.begin(command.getBeginUpload()));
+      case BEGIN_UPLOAD -> {
+        projections.checkBegin(command.getBeginUpload().getUpload().getDocument());
+        result.setUpload(uploads.begin(command.getBeginUpload()));
+      }
       case SAVE_PROGRESS -> result.setUpload(uploads.saveProgress(command.getSaveProgress()));
       case GET_PROGRESS -> result.addAllParts(uploads.progress(command.getGetProgress()));
       case COMMIT -> {

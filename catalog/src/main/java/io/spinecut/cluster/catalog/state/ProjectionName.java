@@ -27,6 +27,11 @@ public record ProjectionName(String document, String id, long version) {
         .map(parts -> new ProjectionName(parts[1], parts[2], Long.parseLong(parts[3])));
   }
 
+  /** What the names of all builds of a document's projections begin with. */
+  static String prefixOf(String document) {
+    return MARK + document + MARK;
+  }
+
   /** The document whose rights apply to a name. */
   public static String ownerOf(String name) {
     return parse(name).map(ProjectionName::document).orElse(name);
@@ -34,6 +39,6 @@ public record ProjectionName(String document, String id, long version) {
 
   @Override
   public String toString() {
-    return MARK + document + MARK + id + MARK + version;
+    return prefixOf(document) + id + MARK + version;
   }
 }

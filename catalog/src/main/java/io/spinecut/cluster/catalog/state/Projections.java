@@ -33,11 +33,14 @@ final class Projections {
   private final Timeline timeline;
   private final ChangeFeed feed;
   private final Documents documents;
+  private final Uploads uploads;
 
   /** By document and ID. */
   private final Table<ProjectionEntry> entries;
 
-  Projections(Store store, Timeline timeline, ChangeFeed feed, Documents documents) {
+  Projections(
+      Store store, Timeline timeline, ChangeFeed feed, Documents documents, Uploads uploads) {
+    this.uploads = uploads;
     this.timeline = timeline;
     this.feed = feed;
     this.documents = documents;
@@ -72,6 +75,9 @@ final class Projections {
         }
       }
       case CHANGE_NOT_SET -> {}
+    }
+    if (command.hasDrop() || command.hasFail() || command.hasShelve()) {
+      abortUnwanted(document);
     }
     return of(document);
   }
@@ -152,14 +158,44 @@ final class Projections {
 
   /** Throws if the upload is a build that has been dropped, overtaken or outlived by its source. */
   void checkCommit(Upload upload) {
-    if (upload.hasVersion()
-        || !(ProjectionName.parse(upload.getDocument()).orElse(null)
-            instanceof ProjectionName name)) {
+    if (!upload.hasVersion()) {
+      checkWanted(upload.getDocument());
+    }
+  }
+
+  /** From format 8, nor can such a build begin. */
+  void checkBegin(String document) {
+    if (timeline.isFormat8()) {
+      checkWanted(document);
+    }
+  }
+
+  private void checkWanted(String document) {
+    if (ProjectionName.parse(document).orElse(null) instanceof ProjectionName name
+        && isOutdated(name, existing(name.document(), name.id()))) {
+      throw Refusals.conflict("UPLOAD_CLOSED", "This build of the projection is out of date.");
+    }
+  }
+
+  private boolean isOutdated(ProjectionName build, ProjectionEntry entry) {
+    return entry.getSourceVersion() >= build.version()
+        || !documents.isListed(build.document(), build.version());
+  }
+
+  /**
+   * From format 8, a build ends once it can't commit. Its coordinator may have stopped, and its
+   * drafts would then stay till its lease ends.
+   */
+  private void abortUnwanted(String document) {
+    if (!timeline.isFormat8()) {
       return;
     }
-    if (existing(name.document(), name.id()).getSourceVersion() >= name.version()
-        || !documents.isListed(name.document(), name.version())) {
-      throw Refusals.conflict("UPLOAD_CLOSED", "This build of the projection is out of date.");
+    for (String hidden : uploads.openDocuments(ProjectionName.prefixOf(document))) {
+      ProjectionName build = ProjectionName.parse(hidden).orElseThrow();
+      if (entries.get(document, build.id()).stream()
+          .allMatch(it -> isShelved(it) || isOutdated(build, it))) {
+        var _ = uploads.abortAll(hidden);
+      }
     }
   }
 
@@ -173,6 +209,7 @@ final class Projections {
       if (entry.getSourceVersion() != name.version()) {
         long millis = Math.max(0, timeline.wallMillis() - entry.getBegunAt());
         save(retire(entry).setSourceVersion(name.version()).setBuildMillis(millis));
+        abortUnwanted(name.document());
       } else {
         save(entry.toBuilder());
       }
@@ -190,6 +227,7 @@ final class Projections {
         save((isKept ? entry.toBuilder() : retire(entry)).setLatestVersion(latest));
       }
     }
+    abortUnwanted(document);
   }
 
   /** The files of a restored catalog's builds may be gone, so all are built again. */

@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -357,6 +358,18 @@ final class Uploads {
     List<StringValue> ids = open.values(name);
     ids.forEach(id -> close(existing(id.getValue()), Upload.State.ABORTED));
     return !ids.isEmpty();
+  }
+
+  /** The documents that have open uploads, and whose names begin with a text. */
+  List<String> openDocuments(String prefix) {
+    List<String> names = new ArrayList<>();
+    open.scanFrom(
+        prefix,
+        (id, _) -> {
+          String name = existing(id).getDocument();
+          return name.startsWith(prefix) && names.add(name);
+        });
+    return names;
   }
 
   /** A page of the open uploads of results. */
