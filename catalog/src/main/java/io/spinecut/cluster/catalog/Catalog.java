@@ -111,11 +111,17 @@ public interface Catalog extends AutoCloseable {
    * Its one attempt is 1.
    */
   default Upload beginResult(String uploadId, String user, Duration lease) {
-    return beginResult(uploadId, user, List.of(), lease);
+    return beginResult(uploadId, user, Reads.UNKNOWN, lease);
   }
 
-  /** The same for one that only a purge of one of these documents ends. */
-  Upload beginResult(String uploadId, String user, List<String> documents, Duration lease);
+  /** The same for one that a purge ends only if it erases what the rows come from. */
+  Upload beginResult(String uploadId, String user, Reads reads, Duration lease);
+
+  /**
+   * Renews the lease, and notes versions that the upload is made from. If a purge erases one of
+   * them before the commit, that ends the upload.
+   */
+  Upload noteReads(String uploadId, int attempt, List<Version> versions);
 
   /**
    * Keeps up to 64 KiB about a result for ever, under an ID like an upload's. Returns the first

@@ -26,6 +26,7 @@ import io.spinecut.cluster.catalog.state.ProjectionName;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
+import io.spinecut.cluster.catalog.state.UploadIds;
 import io.spinecut.cluster.security.Tokens;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
@@ -131,7 +132,7 @@ final class CatalogClient implements Catalog {
       Duration lease) {
     var upload =
         Upload.newBuilder()
-            .setId(newId())
+            .setId(UploadIds.of(document, newId()))
             .setUser(user)
             .setDocument(document)
             .setSource(source)
@@ -142,12 +143,14 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public Upload beginResult(String uploadId, String user, List<String> documents, Duration lease) {
+  public Upload beginResult(String uploadId, String user, Reads reads, Duration lease) {
     return beginResult(
         Upload.newBuilder()
             .setId(uploadId)
             .setUser(user)
-            .addAllDocumentsRead(documents)
+            .addAllUploadsRead(reads.uploads())
+            .addAllDocumentsRead(reads.documents())
+            .setQueryOrder(reads.queryOrder())
             .setLeaseMillis(lease.toMillis()));
   }
 
@@ -166,6 +169,12 @@ final class CatalogClient implements Catalog {
   @Override
   public Upload renewUpload(String uploadId, int attempt) {
     return send(command().setSaveProgress(attempt(uploadId, attempt))).getUpload();
+  }
+
+  @Override
+  public Upload noteReads(String uploadId, int attempt, List<Version> versions) {
+    var note = attempt(uploadId, attempt).addAllUploadsRead(Reads.of(versions).uploads());
+    return send(command().setSaveProgress(note)).getUpload();
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.PlacedGroup;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -124,6 +125,7 @@ public final class CatalogView {
               .clearRevision()
               .clearFormat()
               .clearSuspendedRetentions()
+              .clearPurges()
               .build()
               .getSerializedSize()
           == 0;
@@ -140,6 +142,7 @@ public final class CatalogView {
   private volatile Copy copy = Copy.EMPTY;
   private volatile int format;
   private volatile long suspendedRetentions;
+  private volatile List<Purge> purges = List.of();
 
   /** When the last {@link #follow} began that succeeded. */
   private volatile long followedNanos = System.nanoTime() - STALE_AFTER.toNanos();
@@ -176,6 +179,7 @@ public final class CatalogView {
     copy = next;
     format = changes.getFormat();
     suspendedRetentions = changes.getSuspendedRetentions();
+    purges = changes.getPurgesList();
     return next.epoch != before.epoch || next.changedRevision != before.changedRevision;
   }
 
@@ -250,6 +254,11 @@ public final class CatalogView {
   /** Whether it has reached format 5, which has appends and tokens with limits. */
   public boolean isFormat5() {
     return format >= 5;
+  }
+
+  /** The first of the purges that haven't ended. */
+  public List<Purge> unfinishedPurges() {
+    return purges;
   }
 
   /** Whether it has reached format 6. */

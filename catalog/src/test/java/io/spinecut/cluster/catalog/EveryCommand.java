@@ -21,6 +21,7 @@ import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.ProjectionName;
 import io.spinecut.cluster.security.Tokens;
@@ -104,10 +105,24 @@ final class EveryCommand {
     appendTogether(document);
     catalog.pin(query(prefix + "purged", document), LEASE);
     catalog.beginResult(prefix + "purged", USER, LEASE);
+    List<Version> erased = catalog.versions(document).subList(0, 1);
+    catalog.beginResult(prefix + "read", USER, Reads.of(erased), LEASE);
+    Upload into = catalog.beginUpload(USER, "into", "", OptionalLong.empty(), bytes(""), LEASE);
+    catalog.noteReads(into.getId(), 1, erased);
     takeTicket();
     ask("on_purge { document: '%s' begin { source: 'none' info: 'none' } }", document);
-    Samples.rewriteForPurge(catalog, document);
-    Samples.endPurge(catalog, document);
+    Version kept = catalog.resolve(document, 0, Duration.ZERO);
+    append(document);
+    String anew = Samples.rewriteForPurge(catalog, kept).getUploadId();
+    Samples.rewriteInPart(catalog, catalog.resolve(document, 0, Duration.ZERO), anew);
+    long revision = Samples.endPurge(catalog, document).getRevision();
+    send(
+        "on_purge { document: '%s' give_up { revision: %d upload_ids: 'forgotten%1$s' } }"
+            .formatted(document, revision));
+    catalog.removeVersion(document, kept.getNumber());
+    send(
+        "on_purge { document: '%s' mend { upload_id: '%s' blank: 'anew' info: 'mended' } }"
+            .formatted(document, anew));
   }
 
   private void project(String document) {

@@ -11,29 +11,33 @@ import static io.spinecut.cluster.catalog.Samples.placement;
 import static io.spinecut.cluster.catalog.Samples.query;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
 import static io.spinecut.cluster.catalog.Samples.rewriteForPurge;
+import static io.spinecut.cluster.catalog.Samples.rewriteInPart;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.CatalogState;
-import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemoryStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What a purge leaves in the catalog's state. */
 class PurgeTest {
   private static final ByteString SECRET = bytes("the secret");
+
+  private static final ByteString CLEAN = bytes("clean");
 
   /** More than a page of any table. */
   private static final int MANY = 1_100;
@@ -96,62 +100,211 @@ class PurgeTest {
   }
 
   @Test
-  void aVersionThatIsAppendedBeforeTheRewriteIsTheOneThatStays() {
-    String first = ingest(catalog, "doc").getUploadId();
-    Version read = append(first, SECRET);
+  void versionsThatAreAppendedMeanwhileStayAndEachGetsNewFiles() {
+    Version first = ingest(catalog, "doc");
+    append(first.getUploadId(), SECRET);
+    Version kept = append(first.getUploadId(), CLEAN);
     beginPurge(catalog, "doc");
-    Version appended = append(first, bytes("clean"));
+    Version second = append(first.getUploadId(), CLEAN);
+    Version third = append(first.getUploadId(), CLEAN);
 
-    assertRefused("BASE_CHANGED", () -> rewriteForPurge(catalog, read));
-    Version anew = rewriteForPurge(catalog, "doc");
-    assertThat(rewriteForPurge(catalog, appended)).isEqualTo(anew);
-    assertThat(catalog.uploadStates(List.of(Conventions.purged(read.getUploadId()))))
-        .containsOnly(Upload.State.ABORTED);
-    Version next = append(anew.getUploadId(), bytes("clean"));
-    endPurge(catalog, "doc");
+    assertThat(endPurge(catalog, "doc").getNext().getNumber()).isEqualTo(kept.getNumber());
+    String anew = rewriteForPurge(catalog, kept).getUploadId();
+    assertThat(endPurge(catalog, "doc").getNext().getNumber()).isEqualTo(third.getNumber());
+    Version fourth = append(rewriteInPart(catalog, third, anew).getUploadId(), CLEAN);
+    assertThat(endPurge(catalog, "doc").getNext().getNumber()).isEqualTo(second.getNumber());
+    rewriteInPart(catalog, second, anew);
 
-    assertThat(anew.getNumber()).isEqualTo(appended.getNumber());
-    assertThat(catalog.versions("doc"))
-        .extracting(Version::getNumber)
-        .containsExactly(anew.getNumber(), next.getNumber());
+    assertThat(endPurge(catalog, "doc").getStage()).isEqualTo(Purge.Stage.ENDED);
+    assertThat(numbers()).isEqualTo(numbersOf(kept, second, third, fourth));
+    assertThat(states(first, kept, second, third)).containsOnly(Upload.State.DELETED);
     assertThat(keysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void aRewriteThatSharesOldFilesDoesNotCount() {
+    String first = ingest(catalog, "doc").getUploadId();
+    Version kept = append(first, CLEAN);
+    beginPurge(catalog, "doc");
+    Version later = append(first, CLEAN);
+    rewriteForPurge(catalog, kept);
+    Version sharing = rewriteInPart(catalog, later, first);
+
+    assertThat(endPurge(catalog, "doc").getNext().getUploadId()).isEqualTo(sharing.getUploadId());
+    rewriteForPurge(catalog, sharing);
+    assertThat(endPurge(catalog, "doc").getStage()).isEqualTo(Purge.Stage.ENDED);
+    assertThat(catalog.uploadStates(List.of(first))).containsOnly(Upload.State.DELETED);
+  }
+
+  @Test
+  void theNewChunksOfAVersionThatRetentionHasRemovedCanBeShared() {
+    String first = ingest(catalog, "doc").getUploadId();
+    Version kept = append(first, CLEAN);
+    catalog.setRetention("doc", 1);
+    beginPurge(catalog, "doc");
+    catalog.hold(kept, LEASE);
+    Version later = append(first, CLEAN);
+
+    String anew = rewriteForPurge(catalog, kept).getUploadId();
+    rewriteInPart(catalog, later, anew);
+
+    assertThat(endPurge(catalog, "doc").getStage()).isEqualTo(Purge.Stage.ENDED);
+    assertThat(numbers()).isEqualTo(numbersOf(later));
+    assertThat(catalog.uploadStates(List.of(first))).containsOnly(Upload.State.DELETED);
+    assertThat(catalog.placement(anew)).isPresent();
   }
 
   @Test
   void aStalledPurgeRemovesNoVersionThatWasStoredAnewMeanwhile() {
-    Version kept = append(ingest(catalog, "doc").getUploadId(), bytes("clean"));
+    Version kept = append(ingest(catalog, "doc").getUploadId(), CLEAN);
     beginPurge(catalog, "doc");
     Version next = ingest(catalog, "doc");
-    Version last = append(next.getUploadId(), bytes("clean"));
+    Version last = append(next.getUploadId(), CLEAN);
 
-    // It changes the files, and removes nothing.
-    rewriteForPurge(catalog, "doc");
-    assertRefused("PURGE_OVERTAKEN", () -> endPurge(catalog, "doc"));
-    assertThat(catalog.versions("doc"))
-        .extracting(Version::getNumber)
-        .containsExactly(kept.getNumber(), next.getNumber(), last.getNumber());
+    rewriteForPurge(catalog, kept);
 
-    append(Conventions.purged(last.getUploadId()), bytes("clean"));
-    beginPurge(catalog, "doc");
-    Version anew = rewriteForPurge(catalog, "doc");
     assertThat(endPurge(catalog, "doc").getStage()).isEqualTo(Purge.Stage.ENDED);
-    assertThat(catalog.versions("doc")).containsExactly(anew);
+    assertThat(numbers()).isEqualTo(numbersOf(kept, next, last));
+    assertThat(states(next, last)).containsOnly(Upload.State.COMMITTED);
   }
 
   @Test
-  void otherDocumentsKeepTheirResultsButNoRefusalThatMayQuoteIt() {
+  void theKeptVersionKeepsItsRecordAndItsReadersThoughItIsRemovedMeanwhile() {
     ingest(catalog, "doc");
-    catalog.beginResult("of-other", USER, List.of("other"), LEASE);
-    catalog.beginResult("of-both", "another", List.of("other", "doc"), LEASE);
-    Upload into = catalog.beginUpload(USER, "report", "k", OptionalLong.empty(), bytes(""), LEASE);
-    catalog.abortUpload(into.getId(), 1, SECRET);
+    Version kept = ingest(catalog, "doc");
+    beginPurge(catalog, "doc");
+    Version held = append(kept.getUploadId(), CLEAN);
+    append(kept.getUploadId(), CLEAN);
+    catalog.hold(held, LEASE);
+    catalog.removeVersion("doc", kept.getNumber());
+    catalog.removeVersion("doc", held.getNumber());
+
+    endPurge(catalog, "doc");
+
+    assertThat(states(kept, held)).containsExactly(Upload.State.SHARED, Upload.State.REMOVED);
+    assertThat(infoOf(kept)).isEqualTo(kept.getInfo());
+  }
+
+  @Test
+  void otherDocumentsLoseOnlyTheWorkThatReadWhatIsErased() {
+    Version erased = ingest(catalog, "doc");
+    Version kept = ingest(catalog, "doc");
+    Version other = ingest(catalog, "other");
+    QueryEntry before = catalog.pin(query("before", "doc"), LEASE);
+    QueryEntry elsewhere = catalog.pin(query("elsewhere", "other"), LEASE);
+    catalog.beginResult("of-erased", "another", Reads.of(List.of(other, erased)), LEASE);
+    catalog.beginResult("of-expired", USER, Reads.of(before), LEASE);
+    catalog.beginResult("of-kept", USER, Reads.of(List.of(kept)), LEASE);
+    catalog.beginResult("of-other", USER, Reads.of(List.of(other)), LEASE);
+    catalog.beginResult("of-elsewhere", USER, Reads.of(elsewhere), LEASE);
+    String fromErased = reading(erased);
+    String fromKept = reading(kept);
+    catalog.abortUpload(reading(erased), 1, SECRET);
+    String unrelated = catalog.abortUpload(reading(other), 1, CLEAN).getId();
+
+    beginPurge(catalog, "doc");
+    QueryEntry after = catalog.pin(query("after", "doc"), LEASE);
+    catalog.beginResult("of-later", USER, Reads.of(after), LEASE);
+    endPurge(catalog, "doc");
+
+    assertThat(catalog.uploadStates(List.of("of-erased", "of-expired", fromErased)))
+        .containsOnly(Upload.State.ABORTED);
+    assertThat(
+            catalog.uploadStates(
+                List.of("of-kept", "of-other", "of-elsewhere", "of-later", fromKept)))
+        .containsOnly(Upload.State.OPEN);
+    assertThat(catalog.upload(unrelated).orElseThrow().getReason()).isEqualTo(CLEAN);
+    assertThat(keysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void workOnAnErasedVersionCanNeitherCommitNorBeginLate() {
+    Version erased = ingest(catalog, "doc");
+    QueryEntry expired = catalog.pin(query("q", "doc"), LEASE);
+    ingest(catalog, "doc");
+    String into = reading(erased);
+    beginPurge(catalog, "doc");
+
+    assertRefused("UPLOAD_CLOSED", () -> catalog.commit(into, 1, placement(), SECRET));
+    endPurge(catalog, "doc");
+    catalog.beginResult("rows", USER, Reads.of(expired), LEASE);
+    assertThat(catalog.uploadStates(List.of(reading(erased), "rows")))
+        .containsOnly(Upload.State.ABORTED);
+  }
+
+  @Test
+  void aRememberedAnswerOfAnErasedVersionStaysOutOfTheLog() {
+    Version erased = ingest(catalog, "doc");
+    Version kept = ingest(catalog, "doc");
     beginPurge(catalog, "doc");
     endPurge(catalog, "doc");
 
-    assertThat(catalog.uploadStates(List.of("of-other"))).containsOnly(Upload.State.OPEN);
-    assertThat(catalog.uploadStates(List.of("of-both", into.getId())))
-        .containsOnly(Upload.State.ABORTED);
-    assertThat(keysWithSecret()).isEmpty();
+    assertThat(logged(Proposal.newBuilder().setUploadId(erased.getUploadId()))).isEmpty();
+    var ofKept = Proposal.newBuilder().setUploadId(kept.getUploadId());
+    assertThat(logged(ofKept)).isEqualTo(SECRET);
+    assertThat(logged(ofKept.addNamedUploadIds(erased.getUploadId()))).isEmpty();
+  }
+
+  @Test
+  void theFeedShowsAPurgeUntilItHasEnded() {
+    ingest(catalog, "doc");
+    beginPurge(catalog, "doc");
+    assertThat(catalog.changes(0, 0).getPurgesList())
+        .extracting(Purge::getDocument)
+        .containsExactly("doc");
+
+    endPurge(catalog, "doc");
+    assertThat(catalog.changes(0, 0).getPurgesList()).isEmpty();
+  }
+
+  @Test
+  void aPurgeFromBeforeARestoreGivesUpNothingThatTheRestoreForgot() {
+    ingest(catalog, "doc");
+    Purge stalled = beginPurge(catalog, "doc");
+    state.markRestored();
+
+    assertThat(giveUp(stalled, "forgotten")).isEqualTo(Upload.State.UNKNOWN);
+    Purge fresh = beginPurge(catalog, "doc");
+    assertThat(giveUp(fresh, "forgotten")).isEqualTo(Upload.State.ABORTED);
+    assertThat(giveUp(fresh, beginWithSecret().getId())).isEqualTo(Upload.State.OPEN);
+  }
+
+  private Upload.State giveUp(Purge purge, String upload) {
+    var step = Command.OnPurge.newBuilder().setDocument("doc");
+    step.getGiveUpBuilder().setRevision(purge.getRevision()).addUploadIds(upload);
+    catalog.purge(step.build());
+    return catalog.uploadStates(List.of(upload)).getFirst();
+  }
+
+  private ByteString logged(Proposal.Builder proposal) {
+    var pin = Command.Pin.newBuilder().setProposal(proposal.setAnswer(SECRET));
+    return state
+        .forLog(Command.newBuilder().setPin(pin).build())
+        .getPin()
+        .getProposal()
+        .getAnswer();
+  }
+
+  /** Opens an upload to another document. */
+  private String reading(Version source) {
+    Upload into = catalog.beginUpload(USER, "report", "", OptionalLong.empty(), CLEAN, LEASE);
+    return catalog.noteReads(into.getId(), 1, List.of(source)).getId();
+  }
+
+  private ByteString infoOf(Version version) {
+    return catalog.upload(version.getUploadId()).orElseThrow().getVersion().getInfo();
+  }
+
+  private List<Upload.State> states(Version... versions) {
+    return catalog.uploadStates(Stream.of(versions).map(Version::getUploadId).toList());
+  }
+
+  private List<Long> numbers() {
+    return numbersOf(catalog.versions("doc").toArray(Version[]::new));
+  }
+
+  private static List<Long> numbersOf(Version... versions) {
+    return Stream.of(versions).map(Version::getNumber).toList();
   }
 
   @Test

@@ -117,6 +117,12 @@ public final class Samples {
     return catalog.convert(base.getUploadId(), files.build(), bytes("anew"));
   }
 
+  static Version rewriteInPart(Catalog catalog, Version base, String shared) {
+    String id = Conventions.purgedInPart(base.getUploadId()).orElseThrow();
+    Placement files = placement().toBuilder().setUploadId(id).setAppended(true).build();
+    return catalog.convert(base.getUploadId(), files, bytes("in part"), List.of(shared));
+  }
+
   /** Takes its steps until it has ended, or waits for a rewrite. */
   static Purge endPurge(Catalog catalog, String document) {
     while (true) {

@@ -76,6 +76,14 @@ final class StatusCommand extends ClientCommand {
           "suspended by a restore: the retention of %s; 'ls' names them, and 'keep' confirms or lifts each"
               .formatted(Counts.of(status.json().count("suspendedRetentions"), "document")));
     }
+    for (JsonObject purge : status.json().objects("purges")) {
+      String stage = purge.text("stage");
+      terminal.println(
+          "purge of '%s': %s"
+              .formatted(
+                  purge.text("document"),
+                  stage.equals("stopped") ? "stopped; run it again" : stage));
+    }
     for (String line : upgrade(status.json().objects("nodes"))) {
       terminal.println(line);
     }

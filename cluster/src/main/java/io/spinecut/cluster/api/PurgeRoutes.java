@@ -33,14 +33,14 @@ public final class PurgeRoutes {
     Duration wait = QueryRoutes.waitOf(context);
     var _ =
         tickets.carryOutOn(context, name, "spinecut purge " + name, it -> Purger.begin(it, name));
-    reply(context, name, purger.await(caller.user(), name, wait));
+    reply(context, name, purger.await(name, wait));
   }
 
   private void goOn(Context context, Caller caller) throws IOException {
     Requests.allowNoBody(context);
     Requests.allowOnly(context, "wait");
     String name = Requests.document(context.pathParam("name"), caller);
-    reply(context, name, purger.await(caller.user(), name, QueryRoutes.waitOf(context)));
+    reply(context, name, purger.await(name, QueryRoutes.waitOf(context)));
   }
 
   private static void reply(Context context, String name, Purger.State state) {

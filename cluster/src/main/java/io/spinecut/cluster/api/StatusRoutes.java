@@ -10,6 +10,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.purge.Purger;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.security.Caller;
@@ -145,6 +146,13 @@ public final class StatusRoutes {
                     : view.suspendedRetentions());
     warnings.get().forEach(warning -> body.withArrayProperty("warnings").add(warning));
     Releases.warning(status).ifPresent(warning -> body.withArrayProperty("warnings").add(warning));
+    view.unfinishedPurges().stream()
+        .filter(purge -> caller.sees(purge.getDocument()))
+        .forEach(purge ->
+            body.withArrayProperty("purges")
+                .addObject()
+                .put("document", purge.getDocument())
+                .put("stage", Purger.stageOf(purge)));
     Releases.count(status).forEach(body.putObject("releases")::put);
     body.putObject("catalog")
         .put("leader", status.leader())

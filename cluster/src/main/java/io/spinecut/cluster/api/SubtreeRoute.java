@@ -2,6 +2,7 @@ package io.spinecut.cluster.api;
 
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
+import io.spinecut.cluster.catalog.Reads;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.queries.QueryService;
@@ -12,6 +13,7 @@ import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.query.Subtrees;
 import java.io.IOException;
+import java.util.List;
 
 /** Streams the subtrees that a query selects. */
 public final class SubtreeRoute {
@@ -42,7 +44,8 @@ public final class SubtreeRoute {
             exports, new Download.Request(caller.user(), document, number, content), context);
     Version version = download.version();
     boolean xml = Format.parse(VersionInfo.of(version).format()) == Format.XML;
-    try (StoredResults.Temporary positions = results.temporary(caller.user())) {
+    try (StoredResults.Temporary positions =
+        results.temporary(caller.user(), Reads.of(List.of(version)))) {
       Subtrees roots =
           Subtrees.select(
               text,

@@ -92,7 +92,9 @@ final class WorkerCrew implements Crew {
 
   @Override
   public StoredResults.Temporary newShelf() {
-    return isBuilding() ? results.temporaryOfBuild(user) : results.temporary(user);
+    return isBuilding()
+        ? results.temporaryOfBuild(user, assembly.reads())
+        : results.temporary(user, assembly.reads());
   }
 
   private boolean isBuilding() {

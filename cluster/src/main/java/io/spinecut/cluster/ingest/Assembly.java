@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.cluster.catalog.Reads;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -66,6 +67,7 @@ public final class Assembly {
   private List<Member> teamed = List.of();
   private List<List<Long>> teamsByTurn = List.of();
   private volatile @Nullable SpinecutException stopReason;
+  private volatile Reads reads = Reads.UNKNOWN;
   private volatile boolean lostItsToken;
   private volatile Runnable tokenCheck = () -> {};
 
@@ -235,6 +237,8 @@ public final class Assembly {
    * cut off. That must not end the upload, since another run finds its versions anew.
    */
   public <T> T reading(List<Version> sources, Supplier<T> work) {
+    upload.noteReads(sources);
+    reads = Reads.of(sources);
     try {
       return work.get();
     } catch (SpinecutException e) {
@@ -244,6 +248,11 @@ public final class Assembly {
       throw SpinecutException.unavailable(
           "BASE_CHANGED", "a version that it read was removed during a fault; send this again");
     }
+  }
+
+  /** What the work is {@link #reading}. */
+  public Reads reads() {
+    return reads;
   }
 
   private boolean areStored(List<Version> sources) {

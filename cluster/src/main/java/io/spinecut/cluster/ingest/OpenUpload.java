@@ -175,6 +175,11 @@ final class OpenUpload {
     asLatest(latest -> catalog.renewUpload(id, latest));
   }
 
+  /** Renews it too. A purge that erases one of these versions then ends the upload. */
+  void noteReads(List<Version> versions) {
+    asLatest(latest -> catalog.noteReads(id, latest, versions));
+  }
+
   /** Renews the lease now and then, if it is run often: a slow source may save nothing for long. */
   Runnable keeper(Concurrency clock) {
     var renewedNanos = new AtomicLong(clock.nanoTime());

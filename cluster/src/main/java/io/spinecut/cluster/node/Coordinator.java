@@ -224,13 +224,11 @@ final class Coordinator {
     var derivations =
         parts.add(new Derivations(catalog, storage.uploads(), queries, stored, transfers::get));
     new DerivationRoutes(derivations, tickets).addTo(routes);
-    new PurgeRoutes(
-            new Purger(
-                catalog,
-                derivations,
-                new Leftovers(catalog, voters, transfers::get, storage.forgottenVersions())),
-            tickets)
-        .addTo(routes);
+    var leftovers =
+        new Leftovers(catalog, view, voters, transfers::get, storage.forgottenVersions());
+    var purger = parts.add(new Purger(config.id(), catalog, view, derivations, leftovers));
+    parts.add(new Chore("purges", Purger.TICK, Purger.TICK, purger::tick));
+    new PurgeRoutes(purger, tickets).addTo(routes);
     var budget = new ProjectionBudget(catalog, view, projecting);
     var guesser = new ProjectionGuesser(config.id(), catalog, view, this::open, projecting);
     new ProjectionRoutes(catalog, view, tickets, advisor, guesser, budget).addTo(routes);

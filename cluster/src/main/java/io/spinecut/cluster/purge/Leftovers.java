@@ -1,9 +1,13 @@
 package io.spinecut.cluster.purge;
 
+import com.google.common.collect.Iterables;
 import io.grpc.Channel;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
@@ -30,43 +34,54 @@ import java.util.stream.Collectors;
 /** Asks every voter and worker whether its files still have what a purge has ended. */
 public final class Leftovers {
   private static final int WIDTH = 64;
+  private static final int GIVEN_UP_AT_ONCE = 1_000;
+
+  /** A voter that answers, but has not got the purge's end by then, is cut off from its leader. */
+  private static final Duration CATCHING_UP = Duration.ofSeconds(30);
 
   /** The nodes that have yet to delete some, those that don't answer, and what none will delete. */
   record Sight(
       List<String> busy, List<String> silent, ForgottenVersions.Kept kept, List<String> held) {}
 
   private final Catalog catalog;
+  private final CatalogView view;
   private final CatalogAdmin voters;
   private final StorageService.Network network;
   private final ForgottenVersions forgotten;
+  private final Duration timeout;
 
   public Leftovers(
       Catalog catalog,
+      CatalogView view,
       CatalogAdmin voters,
       Function<String, Channel> channels,
       ForgottenVersions forgotten) {
     this.forgotten = forgotten;
     this.catalog = catalog;
+    this.view = view;
     this.voters = voters;
-    Duration timeout = StorageSettings.fromSystemProperties().callTimeout();
+    this.timeout = StorageSettings.fromSystemProperties().callTimeout();
     this.network = address -> new RemoteStorage(channels.apply(address), timeout);
   }
 
-  Sight look(Purge purge) {
+  Sight look(Purge purge, Duration waited) {
     List<String> busy = new ArrayList<>();
     List<String> silent = new ArrayList<>();
-    for (VoterStatus voter : voters.status()) {
-      if (voter.getState() == VoterStatus.State.UNREACHABLE) {
+    for (VoterStatus voter : voters.statusOfSeats()) {
+      boolean lags =
+          voter.getErasedRevision() < purge.getEndRevision()
+              && (!CatalogAdmin.counts(voter)
+                  || voter.getAppliedIndex() < purge.getEnd().getIndex());
+      if (voter.getState() == VoterStatus.State.UNREACHABLE
+          || (lags && waited.compareTo(CATCHING_UP) > 0)) {
         silent.add(voter.getName());
       } else if (voter.getErasedRevision() < purge.getEndRevision()) {
         busy.add(voter.getName());
       }
     }
-    List<Member> workers =
-        catalog.members().stream().filter(it -> it.getRole() == Member.Role.WORKER).toList();
-    List<Optional<Set<String>>> held = Concurrency.system().map(workers, WIDTH, this::uploadsOn);
-    List<String> uploads =
-        held.stream().flatMap(Optional::stream).flatMap(Set::stream).distinct().toList();
+    List<Member> workers = workers();
+    List<Optional<Set<String>>> held = unplacedOn(workers);
+    List<String> uploads = union(held);
     Set<String> doomed = doomed(uploads, purge);
     ForgottenVersions.Kept kept = forgotten.among(doomed);
     doomed.removeAll(kept.uploads());
@@ -84,7 +99,41 @@ public final class Leftovers {
     return ForgottenUploads.of(document, sight.held(), catalog, forgotten);
   }
 
-  private Optional<Set<String>> uploadsOn(Member worker) {
+  /** Has the document's forgotten uploads deleted. They are versions, or come from versions. */
+  void giveUpForgotten(Purge purge) {
+    if (!forgotten.mayExist()) {
+      return;
+    }
+    String document = purge.getDocument();
+    var found = ForgottenUploads.of(document, union(unplacedOn(workers())), catalog, forgotten);
+    for (List<String> some : Iterables.partition(found.own(), GIVEN_UP_AT_ONCE)) {
+      Command.OnPurge.Builder step = PurgeJob.on(document);
+      step.getGiveUpBuilder().setRevision(purge.getRevision()).addAllUploadIds(some);
+      var _ = catalog.purge(step.build());
+    }
+  }
+
+  private List<Member> workers() {
+    return catalog.members().stream().filter(it -> it.getRole() == Member.Role.WORKER).toList();
+  }
+
+  /**
+   * Each worker's uploads, if it answers, without those that have a placement and so are in use.
+   */
+  private List<Optional<Set<String>>> unplacedOn(List<Member> workers) {
+    if (!view.catchUp(timeout)) {
+      throw SpinecutException.unavailable("CATALOG_UNAVAILABLE", "the catalog doesn't answer");
+    }
+    Set<String> placed =
+        view.placements().stream().map(Placement::getUploadId).collect(Collectors.toSet());
+    return Concurrency.system().map(workers, WIDTH, worker -> uploadsOn(worker, placed));
+  }
+
+  private static List<String> union(List<Optional<Set<String>>> held) {
+    return held.stream().flatMap(Optional::stream).flatMap(Set::stream).distinct().toList();
+  }
+
+  private Optional<Set<String>> uploadsOn(Member worker, Set<String> placed) {
     try {
       Inventory found =
           network.storage(worker.getAddress()).inventory(DrainFence.requestTo(worker).build());
@@ -93,6 +142,7 @@ public final class Leftovers {
           .map(it ->
               it.getEntriesList().stream()
                   .map(entry -> entry.getHolding().getUpload())
+                  .filter(upload -> !placed.contains(upload))
                   .collect(Collectors.toSet()));
     } catch (SpinecutException unreachable) {
       return Optional.empty();
@@ -124,7 +174,9 @@ public final class Leftovers {
         ? upload.getUsedRevision() < purge.getEndRevision()
             && (isOwn || upload.getDocument().equals(Conventions.RESULTS))
         : isOwn
-            && (!upload.hasVersion()
-                || upload.getVersion().getCommittedRevision() < purge.getCutRevision());
+            && (upload.hasVersion()
+                    ? upload.getVersion().getCommittedRevision()
+                    : upload.getBegunRevision())
+                < purge.getCutRevision();
   }
 }

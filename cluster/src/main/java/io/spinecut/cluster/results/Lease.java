@@ -3,12 +3,12 @@ package io.spinecut.cluster.results;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.Reads;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
-import java.util.List;
 
 /** Opens an upload that belongs to a result, and keeps it open until it is closed. */
 final class Lease implements AutoCloseable {
@@ -17,21 +17,16 @@ final class Lease implements AutoCloseable {
   private final Catalog catalog;
   private final String upload;
   private final String user;
-  private final List<String> documents;
+  private final Reads reads;
   private final Chore renewal;
 
   /** Other coordinators may have the same upload open. */
-  Lease(Catalog catalog, String upload, String user, Duration kept) {
-    this(catalog, upload, user, List.of(), kept);
-  }
-
   Lease(Catalog catalog, String upload, ResultName name, Duration kept) {
-    this(catalog, upload, name.user(), name.documents(), kept);
+    this(catalog, upload, name.user(), name.reads(), kept);
   }
 
-  private Lease(
-      Catalog catalog, String upload, String user, List<String> documents, Duration kept) {
-    this.documents = documents;
+  Lease(Catalog catalog, String upload, String user, Reads reads, Duration kept) {
+    this.reads = reads;
     this.catalog = catalog;
     this.upload = upload;
     this.user = user;
@@ -42,7 +37,7 @@ final class Lease implements AutoCloseable {
 
   /** Makes the lease at least this long, at each renewal too. */
   void keepFor(Duration kept) {
-    if (catalog.beginResult(upload, user, documents, kept).getState() != Upload.State.OPEN) {
+    if (catalog.beginResult(upload, user, reads, kept).getState() != Upload.State.OPEN) {
       throw StoredResults.deletedMeanwhile();
     }
   }

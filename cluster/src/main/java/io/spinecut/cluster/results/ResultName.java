@@ -1,10 +1,9 @@
 package io.spinecut.cluster.results;
 
+import io.spinecut.cluster.catalog.Reads;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.security.Tokens;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Names all the rows of a pinned query. They are a function of the name, so a result that is stored
@@ -13,10 +12,10 @@ import java.util.stream.Stream;
  * @param pin tells apart what the ID stood for in the histories before and after a restore
  * @param engine the revision of the engine that makes them, which is 0 for the first two releases
  * @param whole whether nodes have the whole values of attributes and leaves
- * @param documents those that the query reads
+ * @param reads what the query reads
  */
 public record ResultName(
-    String user, String id, String pin, int engine, boolean whole, List<String> documents) {
+    String user, String id, String pin, int engine, boolean whole, Reads reads) {
   public static ResultName of(QueryEntry entry, int engine, boolean whole) {
     String fingerprint = HexFormat.of().formatHex(entry.getFingerprint().toByteArray());
     return new ResultName(
@@ -25,11 +24,7 @@ public record ResultName(
         fingerprint + entry.getVersion().getNumber(),
         engine,
         whole,
-        Stream.concat(
-                Stream.of(entry.getDocument()),
-                entry.getNamedList().stream().map(it -> it.getDocument()))
-            .distinct()
-            .toList());
+        Reads.of(entry));
   }
 
   /** The ID of the note of its columns, which all generations share. */

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.Reads;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -179,7 +180,7 @@ public final class StoredResults {
       // If this coordinator dies, the files go with the runs. An older catalog lengthens no lease.
       Duration unrecorded = view.isGuarded() ? scratchKept : KEPT;
       try (var files = new Lease(catalog, attempt, name, unrecorded);
-          var scratch = scratch(name.user())) {
+          var scratch = scratch(name.user(), name.reads())) {
         WorkerShelf shelf = shelf(attempt, scratch.upload(), stopped);
         boolean mayBeRecorded = false;
         try {
@@ -300,8 +301,9 @@ public final class StoredResults {
         WorkerShelf.LOST, "the result was deleted while it was being stored");
   }
 
-  private Lease scratch(String user) {
-    return new Lease(catalog, Holdings.scratch(ResultSpace.newUpload(user)), user, scratchKept);
+  private Lease scratch(String user, Reads reads) {
+    return new Lease(
+        catalog, Holdings.scratch(ResultSpace.newUpload(user)), user, reads, scratchKept);
   }
 
   /** A shelf whose files are deleted once it is closed. */
@@ -318,14 +320,14 @@ public final class StoredResults {
   }
 
   /** For rows that only this coordinator reads. */
-  public Temporary temporary(String user) {
-    return temporary(scratch(user));
+  public Temporary temporary(String user, Reads reads) {
+    return temporary(scratch(user, reads));
   }
 
   /** The same for a build, which can be begun again. So each file has only one copy. */
-  public Temporary temporaryOfBuild(String user) {
+  public Temporary temporaryOfBuild(String user, Reads reads) {
     String upload = Holdings.scratch(ResultSpace.newBuildUpload());
-    return temporary(new Lease(catalog, upload, user, scratchKept));
+    return temporary(new Lease(catalog, upload, user, reads, scratchKept));
   }
 
   private Temporary temporary(Lease lease) {

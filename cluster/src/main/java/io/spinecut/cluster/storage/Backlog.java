@@ -77,7 +77,7 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
       if (hasOlderFormat(placement) && !upload.endsWith(Conventions.COMPACTED)) {
         later.add(Conventions.converted(upload));
       }
-      later.add(Conventions.purged(upload));
+      later.addAll(Conventions.rewrites(upload));
       return later;
     }
     int oldest = Math.max(placement.getChunkFormat() + 1, Conventions.FIRST_CONVERTED_FORMAT);

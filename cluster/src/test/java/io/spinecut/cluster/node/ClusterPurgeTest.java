@@ -41,6 +41,9 @@ class ClusterPurgeTest {
     cluster = new TestCluster(dir, List.of("c1", "c2", "c3"));
     user = cluster.admin("c1");
     elsewhere = cluster.admin("q1");
+    for (ApiUser each : List.of(user, elsewhere)) {
+      TestCluster.await(() -> each.get("/v1/status").json().at("/catalog/upgraded").asBoolean());
+    }
   }
 
   @AfterAll
@@ -60,9 +63,10 @@ class ClusterPurgeTest {
   @Test
   void anErasedValueIsLeftInNoFileThoughNodesWereDown() {
     String kept = rows(0, ROWS);
+    // A key whose value spans chunks is among the labels that an update's manifest inherits.
     String erased =
-        "{\"id\":-1,\"who\":\"%s\",\"phone\":%s,\"friends\":{\"%1$s\":1}}\n"
-            .formatted(ADDRESS, PHONE);
+        "{\"id\":-1,\"who\":\"%s\",\"phone\":%s,\"friends\":{\"%1$s\":[%s1]}}\n"
+            .formatted(ADDRESS, PHONE, "{\"n\":[1]},".repeat(20_000));
     user.send("PUT", "/v1/documents/people?format=jsonl", kept + erased).expect(201);
     user.send("PUT", "/v1/documents/other?format=jsonl", "{\"id\":-1}").expect(201);
     ApiUser reader = cluster.newUser("c1", "reader", "read");
@@ -168,8 +172,8 @@ class ClusterPurgeTest {
   }
 
   @Test
-  void anotherDocumentsRefusalsKeepTheirCodesAndLoseTheirMessages() {
-    user.ingest("unrelated", "<r/>");
+  void ofOtherDocumentsRefusalsOnlyThoseThatReadItLoseTheirMessages() {
+    user.ingest("unrelated", "<r>quoted</r>");
     user.ingest("contested", "<r/>");
     String[] loser = {"Idempotency-Key", "loser", "If-Match", "1"};
     String upload =
@@ -186,11 +190,19 @@ class ClusterPurgeTest {
     assertThat(refused.body()).contains("MISMATCHED_", "zoe");
     assertThat(user.commit(upload, "<r/>").body()).contains("VERSION_MISMATCH");
 
+    String quoting = "{\"document\":\"unrelated\",\"query\":\"[xs:integer(/r)]\"}";
+    String into = "/v1/documents/derived/from-query?wait=60000";
+    Supplier<ApiUser.Reply> derived =
+        () -> user.send("POST", into, quoting, "Idempotency-Key", "d");
+    ApiUser.Reply failed = derived.get();
+    assertThat(failed.body()).contains("quoted");
+
     assertThat(purge("unrelated")).isEmpty();
 
     assertThat(user.commit(upload, "<r/>").body()).contains("VERSION_MISMATCH");
-    assertThat(malformed.get().body()).contains("MISMATCHED_", "purge").doesNotContain("zoe");
-    assertThat(malformed.get().status()).isEqualTo(refused.status());
+    assertThat(malformed.get().body()).contains("MISMATCHED_", "zoe");
+    assertThat(derived.get().body()).contains("purge").doesNotContain("quoted");
+    assertThat(derived.get().refusal(failed.status())).isEqualTo(failed.refusal(failed.status()));
   }
 
   @Test

@@ -21,9 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,7 +112,7 @@ class ClusterRecoveryTest {
   }
 
   @Test
-  void aPurgeDoesAllElseAndNamesTheFoldersOfAForgottenAppend() throws IOException {
+  void aPurgeDeletesAForgottenAppend() throws IOException {
     try (TestCluster cluster = new TestCluster(dir);
         Channels channels = new Channels(NodeIdentity.load(dir.resolve("secrets")))) {
       NodeConfig config = cluster.config("c1", Map.of());
@@ -139,21 +136,17 @@ class ClusterRecoveryTest {
       assertThat(inTheLog.in(dir.resolve("c1"))).isNotEmpty();
       fresh.remove("/v1/documents/doc").expect(200);
 
-      ApiUser.Reply reply = purge(fresh);
-      assertThat(reply.refusal(409)).isEqualTo("PURGE_INCOMPLETE");
-      assertThat(reply.body()).contains("holdings/" + forgotten + "-*");
-      assertThat(inTheLog.in(dir.resolve("c1"))).isEmpty();
       assertThat(foldersOf(forgotten)).isNotEmpty();
 
-      for (Path folder : foldersOf(forgotten)) {
-        Files.move(folder, Files.createTempDirectory(dir, "gone").resolve("x"));
-      }
       purge(fresh).expect(200);
+      assertThat(inTheLog.in(dir.resolve("c1"))).isEmpty();
+      assertThat(foldersOf(forgotten)).isEmpty();
     }
   }
 
   @Test
-  void aPurgeNamesAForgottenProjectionResultAndVersion() throws IOException {
+  void aPurgeDeletesAForgottenProjectionResultAndVersionAndNamesWhatItCannotTell()
+      throws IOException {
     try (TestCluster cluster = new TestCluster(dir);
         Channels channels = new Channels(NodeIdentity.load(dir.resolve("secrets")))) {
       NodeConfig config = cluster.config("c1", Map.of());
@@ -175,21 +168,22 @@ class ClusterRecoveryTest {
       TestCluster.await(() -> fresh.get("/v1/documents/doc/content").status() == 200);
       fresh.remove("/v1/documents/doc").expect(200);
 
-      ApiUser.Reply reply = purge(fresh);
-      assertThat(reply.refusal(409)).isEqualTo("PURGE_INCOMPLETE");
-      assertThat(reply.body()).contains("may be of any document", "holdings/" + version + "-*");
-      assertThat(foldersOf(version)).isNotEmpty();
       var search = new FileSearch(List.of("zoe@erased.example"));
-      assertThat(search.in(dir)).isNotEmpty();
+      assertThat(search.in(dir)).anyMatch(it -> it.contains(version));
 
-      for (Matcher named = Pattern.compile("holdings/(\\w+)-").matcher(reply.body());
-          named.find(); ) {
-        for (Path folder : foldersOf(named.group(1))) {
-          Files.move(folder, gone.resolve(UUID.randomUUID().toString()));
-        }
-      }
       purge(fresh).expect(200);
       assertThat(search.in(dir)).isEmpty();
+
+      // As release 0.6.0 named them.
+      String older = "0123456789abcdef".repeat(2);
+      cluster.stop("w1");
+      Files.createDirectory(dir.resolve("w1/data/holdings/" + older + "-0-0"));
+      cluster.start("w1", Map.of());
+      cluster.awaitWorkers();
+      ApiUser.Reply reply = purge(fresh);
+      assertThat(reply.refusal(409)).isEqualTo("PURGE_INCOMPLETE");
+      assertThat(reply.body()).contains("may be of any document", "holdings/" + older + "-*");
+      assertThat(foldersOf(older)).isNotEmpty();
     }
   }
 

@@ -12,6 +12,7 @@ import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.Reads;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.proto.Token;
@@ -61,7 +62,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a coordinator believes about the cluster may be old, and decides nothing about a result. */
 class StoredResultsTest {
   private static final byte[] ROWS = {1, 2, 3};
-  private static final ResultName NAME = new ResultName(USER, "q", "pin", 1, true, List.of());
+  private static final ResultName NAME = new ResultName(USER, "q", "pin", 1, true, Reads.UNKNOWN);
 
   private final AtomicLong millis = new AtomicLong();
   private final Catalog catalog = InProcessCatalog.create(millis::get);
@@ -180,14 +181,14 @@ class StoredResultsTest {
                   calls.incrementAndGet();
                   return method.invoke(catalog, arguments);
                 });
-    var absent = new ResultName(USER, "q", "pin", 0, true, List.of());
+    var absent = new ResultName(USER, "q", "pin", 0, true, Reads.UNKNOWN);
     new StoredResults(counting, view, channels::get).release(List.of(absent), catalog);
     assertThat(calls).hasValue(1);
   }
 
   @Test
   void aResultThatIsStoredAgainKeepsItsFirstTypes() {
-    var name = new ResultName(USER, "prices", "pin", 1, true, List.of());
+    var name = new ResultName(USER, "prices", "pin", 1, true, Reads.UNKNOWN);
     for (int places : List.of(2, 5)) {
       var _ =
           results.store(
@@ -220,7 +221,8 @@ class StoredResultsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aDeletionThatTheUseOfOneFormOvertookDeletesNeither(int used) {
-    List<ResultName> forms = List.of(NAME, new ResultName(USER, "q", "pin", 1, false, List.of()));
+    List<ResultName> forms =
+        List.of(NAME, new ResultName(USER, "q", "pin", 1, false, Reads.UNKNOWN));
     var _ = results.store(forms.getLast(), () -> false, StoredResultsTest::emptyTable);
     Token token = catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash(Tokens.generate()));
     Precondition.Builder precondition =
@@ -240,7 +242,8 @@ class StoredResultsTest {
 
   @Test
   void norDoesOneThatAUseOvertakesOnItsWayToTheCatalog() {
-    List<ResultName> forms = List.of(NAME, new ResultName(USER, "q", "pin", 1, false, List.of()));
+    List<ResultName> forms =
+        List.of(NAME, new ResultName(USER, "q", "pin", 1, false, Reads.UNKNOWN));
     var _ = results.store(forms.getLast(), () -> false, StoredResultsTest::emptyTable);
     Token token = catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash(Tokens.generate()));
     long revision = catalog.changes(0, 0).getRevision();
@@ -269,7 +272,7 @@ class StoredResultsTest {
         "RESULT_LOST",
         () ->
             results.store(
-                new ResultName(USER, "stalled", "pin", 1, true, List.of()),
+                new ResultName(USER, "stalled", "pin", 1, true, Reads.UNKNOWN),
                 () -> false,
                 shelf -> {
                   millis.addAndGet(Duration.ofMinutes(6).toMillis());
@@ -299,7 +302,7 @@ class StoredResultsTest {
 
   @Test
   void theLossOfARoundsOnlyCopyCostsARetryAndNoRows() {
-    try (StoredResults.Temporary round = results.temporary(USER)) {
+    try (StoredResults.Temporary round = results.temporary(USER, Reads.UNKNOWN)) {
       keeper.failure = "DISK_FULL";
       keeper.written.clear();
       Run only = Run.holding(ROWS, round.shelf());
@@ -313,7 +316,7 @@ class StoredResultsTest {
 
   @Test
   void workersThatHaveReturnedExcuseNoCopy() {
-    ResultName name = new ResultName(USER, "long", "pin", 1, true, List.of());
+    ResultName name = new ResultName(USER, "long", "pin", 1, true, Reads.UNKNOWN);
     setStateOfTwo(Member.State.DEAD);
     view.refresh();
     assertRefused(
@@ -328,7 +331,7 @@ class StoredResultsTest {
 
   @Test
   void aResultTellsTheCatalogItsFiles() {
-    ResultName name = new ResultName(USER, "large", "pin", 1, true, List.of());
+    ResultName name = new ResultName(USER, "large", "pin", 1, true, Reads.UNKNOWN);
     keeper.files.clear();
     storeLarge(name, () -> {});
     String upload = results.find(name).orElseThrow().files();
@@ -341,7 +344,7 @@ class StoredResultsTest {
 
   @Test
   void ofTwoAttemptsSideBySideOnlyOneKeepsItsFiles() {
-    ResultName name = new ResultName(USER, "twice", "pin", 1, true, List.of());
+    ResultName name = new ResultName(USER, "twice", "pin", 1, true, Reads.UNKNOWN);
     storeLarge(name, () -> storeLarge(name, () -> {}));
     assertThat(catalog.uploadsWithFiles())
         .containsExactly(results.confirm(name).orElseThrow().files());
@@ -442,7 +445,7 @@ class StoredResultsTest {
   private void storeRun() {
     var _ =
         results.store(
-            new ResultName(USER, "sorted", "pin", 1, true, List.of()),
+            new ResultName(USER, "sorted", "pin", 1, true, Reads.UNKNOWN),
             () -> false,
             shelf -> {
               var _ = shelf.put(ROWS, false);

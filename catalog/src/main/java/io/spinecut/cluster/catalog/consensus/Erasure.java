@@ -71,9 +71,10 @@ final class Erasure {
       askedEntries = 0;
     }
     List<Long> starts = Snapshots.segmentStarts(folder.log());
-    // A restored catalog has a new log.
+    // A restored catalog has a new log. An accepted loss begins an epoch too, but keeps the old
+    // one.
     long end =
-        purge.getEnd().getEpoch() == applier.lastMark().getEpoch() ? purge.getEnd().getIndex() : -1;
+        purge.getEnd().getIndex() <= applier.lastMark().getIndex() ? purge.getEnd().getIndex() : -1;
     if (starts.isEmpty() || starts.getFirst() > end) {
       folder.deleteRetiredOnce(purge.getEndRevision());
       erased = wanted;

@@ -187,7 +187,11 @@ final class LogApplier extends BaseStateMachine {
 
   /** See {@link CatalogState#forLog}. */
   Command forLog(Command command) {
-    boolean hasData = command.hasRecord() || command.hasSaveProgress() || command.hasAbortUpload();
+    boolean hasData =
+        command.hasRecord()
+            || command.hasSaveProgress()
+            || command.hasAbortUpload()
+            || !command.getPin().getProposal().getAnswer().isEmpty();
     return hasData ? ask(state -> state.forLog(command)).orElse(command) : command;
   }
 

@@ -164,9 +164,9 @@ public final class CatalogState {
         || QueryVersions.formatFor(command.getPin().getQuery()) > timeline.format()
         || convertsToNewest(command.getConvert()) && !timeline.isFormat7()
         || command.hasOnProjections() && !timeline.hasProjections()
-        || (command.hasRestore() || command.hasListKeys() || command.hasOnPurge())
-            && !timeline.isFormat7()
+        || (command.hasRestore() || command.hasListKeys()) && !timeline.isFormat7()
         || command.getCommit().getBase().equals(Conventions.NO_BASE) && !timeline.isFormat8()
+        || Purges.needsFormat8(command) && !timeline.isFormat8()
         || command.hasEndResults() && !timeline.isBinding()
         || sharesFiles(command) && !timeline.isTallied()) {
       // It must stay out of the log, where a voter of the earlier release would stop at it.
@@ -307,7 +307,11 @@ public final class CatalogState {
   private void raiseFormat(Command raise) {
     boolean wasTallied = timeline.isTallied();
     boolean wasFormat6 = timeline.isFormat6();
+    boolean wasFormat8 = timeline.isFormat8();
     timeline.raiseFormat(raise.getRaiseFormat());
+    if (timeline.isFormat8() && !wasFormat8) {
+      purges.beginFormat8();
+    }
     if (timeline.isFormat6() && !wasFormat6) {
       documents.beginPastVersions(raise);
       restoredFrom.delete();
@@ -423,15 +427,22 @@ public final class CatalogState {
       case ACQUIRE_LEASE -> result.setGranted(members.acquire(command.getAcquireLease()));
       case BEGIN_UPLOAD -> {
         projections.checkBegin(command.getBeginUpload().getUpload().getDocument());
-        result.setUpload(uploads.begin(command.getBeginUpload()));
+        result.setUpload(purges.revoke(uploads.begin(command.getBeginUpload())));
       }
-      case SAVE_PROGRESS -> result.setUpload(uploads.saveProgress(command.getSaveProgress()));
+      case SAVE_PROGRESS ->
+          result.setUpload(
+              purges.noteReads(
+                  uploads.saveProgress(command.getSaveProgress()),
+                  command.getSaveProgress().getUploadsReadList()));
       case GET_PROGRESS -> result.addAllParts(uploads.progress(command.getGetProgress()));
       case COMMIT -> {
-        Optional<Upload> upload = uploads.get(command.getCommit().getPlacement().getUploadId());
+        Optional<Upload> upload =
+            uploads.get(command.getCommit().getPlacement().getUploadId()).map(purges::revoke);
         upload.ifPresent(projections::checkCommit);
         result.addVersions(uploads.commit(command.getCommit()));
-        upload.filter(it -> !it.hasVersion()).ifPresent(purges::follow);
+        upload
+            .filter(it -> !it.hasVersion())
+            .ifPresent(it -> purges.follow(it, command.getCommit().getBase()));
         projections.follow(result.getVersions(0));
         workerLists.noteCommit();
       }
@@ -546,6 +557,7 @@ public final class CatalogState {
     if (timeline.isGuarded()) {
       page.setFormat(timeline.format());
     }
+    page.addAllPurges(purges.unfinished());
     page.setSuspendedRetentions(tallies.get(Tallies.Of.SUSPENDED_RETENTIONS, Tallies.ALL));
     int[] bytes = {0};
     Set<String> whole = new HashSet<>();

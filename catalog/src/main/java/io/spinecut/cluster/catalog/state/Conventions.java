@@ -1,7 +1,9 @@
 package io.spinecut.cluster.catalog.state;
 
 import io.spinecut.cluster.catalog.proto.Upload;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The numbers and names on which the catalog and its callers agree. */
@@ -50,6 +52,9 @@ public final class Conventions {
 
   /** Ends the ID of a purge's rewrite. */
   private static final String PURGED = "e" + CONVERTED_FORMAT;
+
+  /** Ends the ID of a purge's rewrite that shares chunks with its earlier ones. */
+  private static final String PURGED_IN_PART = "d" + CONVERTED_FORMAT;
 
   private static final int RANDOM_ID_LENGTH = 32;
 
@@ -109,11 +114,42 @@ public final class Conventions {
 
   /** The ID of a purge's rewrite of an appended version, whatever compactions that has had. */
   public static String purged(String uploadId) {
-    return uploadId.substring(0, Math.min(uploadId.length(), RANDOM_ID_LENGTH)) + PURGED;
+    return withoutSuffixes(uploadId) + PURGED;
   }
 
+  /**
+   * The ID of a rewrite that shares chunks with the purge's earlier ones, unless the version has
+   * had that. It counts as appended, so it can be compacted, and a later purge can rewrite it.
+   */
+  public static Optional<String> purgedInPart(String uploadId) {
+    return Optional.of(withoutSuffixes(uploadId) + PURGED_IN_PART)
+        .filter(id -> !uploadId.startsWith(id) && !isPurged(uploadId));
+  }
+
+  /** The IDs that a purge's rewrite of an appended version can have. */
+  public static List<String> rewrites(String uploadId) {
+    return Stream.concat(purgedInPart(uploadId).stream(), Stream.of(purged(uploadId))).toList();
+  }
+
+  /** The IDs that an appended version can still get before {@link #purged}, in their order. */
+  static List<String> beforePurged(String uploadId) {
+    List<String> ids = new ArrayList<>(compactions(uploadId));
+    purgedInPart(uploadId)
+        .ifPresent(id -> {
+          ids.add(id);
+          ids.addAll(compactions(id));
+        });
+    return ids;
+  }
+
+  private static String withoutSuffixes(String uploadId) {
+    return uploadId.substring(0, Math.min(uploadId.length(), RANDOM_ID_LENGTH));
+  }
+
+  /** Whether it is the ID of a purge's rewrite, in whole or in part. */
   public static boolean isPurged(String uploadId) {
-    return uploadId.length() > RANDOM_ID_LENGTH && uploadId.endsWith(PURGED);
+    return uploadId.length() > RANDOM_ID_LENGTH
+        && (uploadId.endsWith(PURGED) || uploadId.endsWith(PURGED_IN_PART));
   }
 
   /**
@@ -130,7 +166,8 @@ public final class Conventions {
   public static List<String> sources(String id) {
     String stem = id.substring(0, Math.max(0, id.length() - CONVERTED.length()));
     if (isPurged(id)) {
-      return Stream.concat(Stream.of(stem), compactions(stem).stream()).toList();
+      List<String> later = id.endsWith(PURGED) ? beforePurged(stem) : compactions(stem);
+      return Stream.concat(Stream.of(stem), later.stream()).toList();
     }
     if (id.endsWith(CONVERTED)) {
       return List.of(stem, stem + FORMERLY_CONVERTED, stem + COMPACTED);

@@ -404,9 +404,12 @@ final class Documents implements QueryVersions.Source {
 
   /** Whether the latest version's files or manifest come in part from earlier versions. */
   boolean isLatestAppended(String name) {
-    String id = document(name).getLatest().getUploadId();
-    return document(name).hasLatest()
-        && (placements.get(id).orElseThrow().getAppended() || !sharedBy(id).isEmpty());
+    return document(name).hasLatest() && isAppended(document(name).getLatest().getUploadId());
+  }
+
+  /** The same for any upload that has files. */
+  boolean isAppended(String uploadId) {
+    return placements.get(uploadId).orElseThrow().getAppended() || !sharedBy(uploadId).isEmpty();
   }
 
   /** Removes the earlier versions as a user would, with what is kept of them for backups. */
@@ -438,11 +441,16 @@ final class Documents implements QueryVersions.Source {
     if (done.isPresent()) {
       return current(done.get().getVersion());
     }
-    if (Conventions.isPurged(id)) {
+    if (Conventions.isPurged(id) && !timeline.isFormat8()) {
       checkPurgeRewrite(request);
     }
     Upload old =
-        uploads.get(request.getUploadId()).filter(this::isInUse).orElseThrow(Documents::removed);
+        Conventions.isPurged(id) && timeline.isFormat8()
+            ? rewritten(request)
+            : uploads
+                .get(request.getUploadId())
+                .filter(this::isInUse)
+                .orElseThrow(Documents::removed);
     if (!request.hasPlacement()) {
       Placement placement = placements.get(old.getId()).orElseThrow();
       placements.put(
@@ -464,6 +472,12 @@ final class Documents implements QueryVersions.Source {
       return current(version);
     }
     segments.add(id, request.getSharedList());
+    if (!isInUse(old)) {
+      // Retention has removed the version, but the purge's next rewrite shares its new chunks.
+      hold(id, ANYONE, HANDOVER_MILLIS);
+      deleteUnlessHeld(uploads.get(id).orElseThrow());
+      return current(version);
+    }
     versions.put(StringValue.of(id), version.getDocument(), Table.ordered(version.getNumber()));
     trim(document(version.getDocument()).toBuilder());
     noteRetirement();
@@ -484,7 +498,38 @@ final class Documents implements QueryVersions.Source {
   }
 
   static boolean isPurgeRewrite(Command.Convert request) {
-    return request.getPlacement().getUploadId().equals(Conventions.purged(request.getUploadId()));
+    return Conventions.rewrites(request.getUploadId())
+        .contains(request.getPlacement().getUploadId());
+  }
+
+  /**
+   * From format 8: the upload whose place a purge's rewrite takes. Appends may have come since it
+   * was read, and so may a compaction, which leaves the same content.
+   */
+  private Upload rewritten(Command.Convert request) {
+    Upload read =
+        uploads
+            .get(request.getUploadId())
+            .filter(it -> it.hasVersion() && !isWithdrawn(it.getVersion()))
+            .orElseThrow(Documents::removed);
+    Upload now =
+        listed(document(read.getDocument()), read.getVersion().getNumber())
+            .flatMap(id -> uploads.get(id.getValue()))
+            .orElse(read);
+    String whole = Conventions.purged(read.getId());
+    if (!hasFiles(now.getId())
+        || !Conventions.purged(now.getId()).equals(whole)
+        || now.getId().equals(whole)) {
+      throw removed();
+    }
+    Placement files = request.getPlacement();
+    boolean isWhole = files.getUploadId().equals(whole);
+    if (!isAppended(now.getId())
+        || files.getAppended() == isWhole
+        || (isWhole && request.getSharedCount() > 0)) {
+      throw badRewrite();
+    }
+    return now;
   }
 
   /** After a restore, a rewrite is found again whatever has been stored since. */
@@ -497,9 +542,13 @@ final class Documents implements QueryVersions.Source {
     if (request.getSharedCount() > 0
         || request.getPlacement().getAppended()
         || !placements.get(request.getUploadId()).orElseThrow(Documents::removed).getAppended()) {
-      throw SpinecutException.invalid(
-          "BAD_PLACEMENT", "A purge's rewrite replaces appended files, and shares none.");
+      throw badRewrite();
     }
+  }
+
+  private static SpinecutException badRewrite() {
+    return SpinecutException.invalid(
+        "BAD_PLACEMENT", "A purge's rewrite replaces appended files, and shares none.");
   }
 
   private static SpinecutException removed() {
@@ -540,7 +589,7 @@ final class Documents implements QueryVersions.Source {
                 own,
                 own + Conventions.FORMERLY_CONVERTED,
                 Conventions.converted(own, Conventions.SHARING_FORMAT)));
-    oldestFirst.addAll(Conventions.compactions(own));
+    oldestFirst.addAll(Conventions.beforePurged(own));
     oldestFirst.add(Conventions.converted(own));
     oldestFirst.add(Conventions.purged(own));
     return (timeline.isGuarded() ? oldestFirst.reversed() : oldestFirst)

@@ -1,7 +1,10 @@
 package io.spinecut.cluster.catalog.state;
 
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -10,13 +13,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * From format 7: takes out of the state all that only a document's earlier versions held. The
- * <em>cut</em> is the moment from which its one version shares no file and no manifest with them.
+ * <em>cut</em> is the moment from which no listed version shares a file or a manifest with them.
  * What came before that is then looked for in whole tables, a page in each command.
+ *
+ * <p>From format 8 a purge has a kept version. Only the command that begins it removes versions,
+ * and those that come later get new files as {@link UnpurgedVersions}. In format 7 the cut removed
+ * them.
  */
 final class Purges {
+  private static final int MOST_LISTED = 100;
+
   private final Timeline timeline;
   private final History history;
   private final Documents documents;
@@ -31,6 +41,14 @@ final class Purges {
 
   /** The last of all that has ended. */
   private final Table<Purge> last;
+
+  private final UnpurgedVersions unpurged;
+
+  /** From format 8: the documents whose last purge hasn't ended. */
+  private final Table<StringValue> unfinished;
+
+  /** The revision after which each upload notes the versions that it reads. */
+  private final Table<Int64Value> readsNotedAfter;
 
   Purges(
       Store store,
@@ -52,6 +70,47 @@ final class Purges {
     this.requests = requests;
     purges = new Table<>(store, "purge", Purge.parser());
     last = new Table<>(store, "last-purge", Purge.parser());
+    unpurged = new UnpurgedVersions(store, documents, uploadRecords);
+    unfinished = new Table<>(store, "unfinished-purge", StringValue.parser());
+    readsNotedAfter = new Table<>(store, "reads-noted-after", Int64Value.parser());
+  }
+
+  /** A purge in format 7 could remove later versions, so none is begun or goes on in that. */
+  static boolean needsFormat8(Command command) {
+    return command.hasOnPurge() || Documents.isPurgeRewrite(command.getConvert());
+  }
+
+  /** A purge that has yet to make its cut doesn't know which versions came after its start. */
+  void beginFormat8() {
+    readsNotedAfter.put(Int64Value.of(timeline.revision()));
+    for (Purge purge : purges.values()) {
+      Purge.Builder raised = purge.toBuilder();
+      if (purge.getStage() == Purge.Stage.REWRITING) {
+        save(raised.setOvertaken(true));
+      } else if (purge.getStage() != Purge.Stage.ENDED) {
+        var document = documents.document(purge.getDocument());
+        long kept = document.hasLatest() ? document.getRemovedNumber() + 1 : 0;
+        save(raised.setRevision(purge.getCutRevision()).setKeptVersion(kept));
+      }
+    }
+  }
+
+  private Purge save(Purge.Builder purge) {
+    String name = purge.getDocument();
+    if (timeline.isFormat8() && purge.getStage() != Purge.Stage.ENDED) {
+      unfinished.put(StringValue.of(name), name);
+    } else if (unfinished.get(name).isPresent()) {
+      unfinished.delete(name);
+    }
+    return purges.put(purge.build(), name);
+  }
+
+  /** The first of those that haven't ended, in brief. */
+  List<Purge> unfinished() {
+    return unfinished.first(MOST_LISTED).stream()
+        .map(name -> purges.get(name.getValue()).orElseThrow())
+        .map(it -> it.toBuilder().clearUsers().clearBlanks().clearAfter().build())
+        .toList();
   }
 
   Optional<Purge> lastEnded() {
@@ -72,8 +131,56 @@ final class Purges {
       bare.getSaveProgressBuilder().clearRecord();
     } else if (command.hasAbortUpload() && isAborted(command.getAbortUpload())) {
       bare.getAbortUploadBuilder().clearRecord();
+    } else if (isOfRemoved(command.getPin().getProposal())) {
+      bare.getPinBuilder().getProposalBuilder().clearUploadId().clearAnswer();
     }
     return bare.build();
+  }
+
+  /** A coordinator may remember the answer of any version, and offer it with a new query's pin. */
+  private boolean isOfRemoved(Proposal proposal) {
+    return !proposal.getAnswer().isEmpty()
+        && !Stream.concat(
+                Stream.of(proposal.getUploadId()), proposal.getNamedUploadIdsList().stream())
+            .allMatch(id -> uploads.state(id) == Upload.State.COMMITTED);
+  }
+
+  /** Adds to the versions that an open upload has read, and ends it if one of them is erased. */
+  Upload noteReads(Upload upload, List<String> read) {
+    if (read.isEmpty() || !timeline.isFormat8()) {
+      return upload;
+    }
+    List<String> all =
+        Stream.concat(upload.getUploadsReadList().stream(), read.stream()).distinct().toList();
+    Upload noted = upload.toBuilder().clearUploadsRead().addAllUploadsRead(all).build();
+    return revoke(uploadRecords.put(noted, upload.getId()));
+  }
+
+  /** Ends an open upload if a purge has erased what it comes from, and returns it as it then is. */
+  Upload revoke(Upload upload) {
+    if (!timeline.isFormat8() || upload.getState() != Upload.State.OPEN) {
+      return upload;
+    }
+    boolean isErased =
+        versionsRead(upload).anyMatch(this::isErased)
+            || (upload.getQueryOrder() > 0
+                && upload.getDocumentsReadList().stream()
+                    .flatMap(name -> purges.get(name).stream())
+                    .anyMatch(purge -> upload.getQueryOrder() < purge.getCutOrder()));
+    return isErased ? uploads.close(upload, Upload.State.ABORTED) : upload;
+  }
+
+  private Stream<Version> versionsRead(Upload upload) {
+    return upload.getUploadsReadList().stream()
+        .flatMap(id -> uploads.get(id).stream())
+        .map(Upload::getVersion);
+  }
+
+  private boolean isErased(Version version) {
+    return purges
+        .get(version.getDocument())
+        .filter(purge -> UnpurgedVersions.erases(purge, version))
+        .isPresent();
   }
 
   private boolean isAborted(Command.Progress progress) {
@@ -86,7 +193,11 @@ final class Purges {
   Purge execute(Command.OnPurge command) {
     String name = command.getDocument();
     if (command.hasBegin()) {
-      return purges.put(begin(name, command.getBegin()).build(), name);
+      return withNext(save(begin(name, command.getBegin())));
+    }
+    if (command.hasMend()) {
+      mend(command.getMend());
+      return Purge.getDefaultInstance();
     }
     Purge purge =
         purges
@@ -95,9 +206,58 @@ final class Purges {
                 () -> Refusals.notFound("NO_SUCH_PURGE", "No purge of '" + name + "' has begun."));
     checkNotOvertaken(purge);
     if (purge.getStage() == Purge.Stage.FILES && command.getFilesGone() == purge.getRevision()) {
-      return purges.put(purge.toBuilder().setStage(Purge.Stage.RESULTS).build(), name);
+      return save(purge.toBuilder().setStage(Purge.Stage.RESULTS));
     }
-    return purges.put(advance(purge.toBuilder()).build(), name);
+    if (command.hasGiveUp()) {
+      giveUp(command.getGiveUp(), purge);
+      return purge;
+    }
+    return withNext(save(advance(purge.toBuilder())));
+  }
+
+  private Purge withNext(Purge purge) {
+    if (!purge.hasKeptVersion() || purge.getStage() != Purge.Stage.REWRITING) {
+      return purge;
+    }
+    Purge.Builder told = purge.toBuilder();
+    unpurged
+        .next(purge)
+        .ifPresent(next ->
+            told.setNext(next.toBuilder().clearInfo())
+                .setNextIsLatest(next.getNumber() == documents.latestNumber(next.getDocument())));
+    return told.build();
+  }
+
+  /** Gives a version that format 7 has blanked, though others name its chunks, a description. */
+  private void mend(Command.OnPurge.Mend mend) {
+    uploads
+        .get(mend.getUploadId())
+        .filter(it -> it.getState() == Upload.State.SHARED)
+        .filter(it -> it.getVersion().getInfo().equals(mend.getBlank()))
+        .map(Upload::toBuilder)
+        .ifPresent(upload -> {
+          upload.getVersionBuilder().setInfo(mend.getInfo());
+          uploadRecords.put(upload.build(), upload.getId());
+        });
+  }
+
+  /**
+   * Ends uploads that a restore has forgotten, so that their files are deleted. A purge from before
+   * that restore may not, since they may have been stored after it began.
+   */
+  private void giveUp(Command.OnPurge.GiveUp request, Purge purge) {
+    if (purge.getEpoch() != timeline.epoch() || purge.getRevision() != request.getRevision()) {
+      return;
+    }
+    for (String id : request.getUploadIdsList()) {
+      Upload.Builder known = uploads.get(id).map(Upload::toBuilder).orElse(Upload.newBuilder());
+      if (known.getState() == Upload.State.UNKNOWN) {
+        known.setId(id).setDocument(purge.getDocument());
+      } else if (known.getState() != Upload.State.ORPHANED) {
+        continue;
+      }
+      uploadRecords.put(known.setState(Upload.State.ABORTED).build(), id);
+    }
   }
 
   private Purge.Builder begin(String name, Purge.Blanks blanks) {
@@ -106,7 +266,7 @@ final class Purges {
     }
     documents.keepOnlyLatest(name);
     projections.follow(name);
-    return cutIfSeparate(
+    Purge.Builder purge =
         Purge.newBuilder()
             .setDocument(name)
             .setRevision(timeline.nextRevision())
@@ -114,14 +274,23 @@ final class Purges {
             // An unfinished one has expired the entries that named them.
             .addAllUsers(
                 purges.get(name).map(it -> List.copyOf(it.getUsersList())).orElse(List.of()))
-            .setStage(Purge.Stage.REWRITING));
+            .setStage(Purge.Stage.REWRITING);
+    if (timeline.isFormat8()) {
+      purge
+          .setKeptVersion(documents.latestNumber(name))
+          .setEpoch(timeline.epoch())
+          // Until its own cut, what the last one has ended stays ended.
+          .setCutOrder(purges.get(name).map(Purge::getCutOrder).orElse(0L));
+      unpurged.begin(purge.build());
+    }
+    return cutIfSeparate(purge);
   }
 
   private static void checkNotOvertaken(Purge purge) {
     if (purge.getOvertaken()) {
       throw Refusals.conflict(
           "PURGE_OVERTAKEN",
-          "'%s' was stored anew during its purge, which has stopped so as to remove no newer version. Purge again."
+          "The purge of '%s' has stopped, so as to remove no version that came after its start. Purge again."
               .formatted(purge.getDocument()));
     }
   }
@@ -130,18 +299,27 @@ final class Purges {
   void noteReplacement(String name) {
     purges
         .get(name)
-        .filter(it -> it.getStage() == Purge.Stage.REWRITING)
+        .filter(it -> it.getStage() == Purge.Stage.REWRITING && !it.hasKeptVersion())
         .ifPresent(it -> purges.put(it.toBuilder().setOvertaken(true).build(), name));
   }
 
   /** The latest version may have been removed. */
   private Purge.Builder cutIfSeparate(Purge.Builder purge) {
-    return documents.isLatestAppended(purge.getDocument()) ? purge : cut(purge);
+    String name = purge.getDocument();
+    boolean isSeparate =
+        purge.hasKeptVersion()
+            ? unpurged.next(purge.build()).isEmpty() && unpurged.isEmpty(name)
+            : !documents.isLatestAppended(name);
+    return isSeparate ? cut(purge) : purge;
   }
 
   private Purge.Builder cut(Purge.Builder purge) {
     String name = purge.getDocument();
-    documents.keepOnlyLatest(name);
+    if (purge.hasKeptVersion()) {
+      documents.backups().releaseAll(name);
+    } else {
+      documents.keepOnlyLatest(name);
+    }
     projections.follow(name);
     projections.of(name).forEach(this::forgetBuild);
     return purge
@@ -168,19 +346,28 @@ final class Purges {
   }
 
   /** After an upload that was open has committed. */
-  void follow(Upload upload) {
+  void follow(Upload upload, String base) {
     String name = upload.getDocument();
-    if (purges.get(name).isPresent() && !documents.isLatestAppended(name)) {
+    Optional<Purge> purge = rewriting(name);
+    if (purge.isPresent() && purge.get().hasKeptVersion()) {
+      unpurged.followCommit(upload.getId(), base, purge.get());
+    } else if (purge.isPresent() && !documents.isLatestAppended(name)) {
       noteReplacement(name);
     }
   }
 
+  private Optional<Purge> rewriting(String name) {
+    return purges.get(name).filter(it -> it.getStage() == Purge.Stage.REWRITING);
+  }
+
   /** After a switch to new files. Were the cut a later command, an append could come first. */
   void followSwitch(Version switched) {
-    purges
-        .get(switched.getDocument())
-        .filter(it -> it.getStage() == Purge.Stage.REWRITING && !it.getOvertaken())
-        .ifPresent(it -> purges.put(cutIfSeparate(it.toBuilder()).build(), it.getDocument()));
+    rewriting(switched.getDocument())
+        .filter(it -> !it.getOvertaken())
+        .ifPresent(purge -> {
+          unpurged.followSwitch(switched.getUploadId(), purge);
+          save(cutIfSeparate(purge.toBuilder()));
+        });
   }
 
   private Purge.Builder advance(Purge.Builder purge) {
@@ -237,6 +424,7 @@ final class Purges {
         if (mayQuote(found, purge)) {
           uploadRecords.put(redacted(found).build(), found.getId());
         }
+        var _ = revoke(found);
         continue;
       }
       noteUser(found.getUser(), purge);
@@ -246,8 +434,7 @@ final class Purges {
           && ProjectionName.isHidden(upload.getDocument())
           && upload.getBegunRevision() < purge.getCutRevision()) {
         var _ = uploads.close(upload, Upload.State.ABORTED);
-      } else if (upload.getState() == Upload.State.REMOVED
-          && upload.getVersion().getCommittedRevision() < purge.getCutRevision()) {
+      } else if (upload.getState() == Upload.State.REMOVED && mustGo(upload, purge.build())) {
         documents.deleteThoughHeld(upload);
       }
       uploadRecords.put(blanked(uploads.existing(upload.getId()), purge), upload.getId());
@@ -255,9 +442,36 @@ final class Purges {
     return page.getNext();
   }
 
+  /** Whether the files of a removed version are taken from those who still read them. */
+  private boolean mustGo(Upload removed, Purge purge) {
+    if (!purge.hasKeptVersion() || ProjectionName.isHidden(removed.getDocument())) {
+      return removed.getVersion().getCommittedRevision() < purge.getCutRevision();
+    }
+    return UnpurgedVersions.erases(purge, removed.getVersion())
+        || unpurged.contains(removed, purge);
+  }
+
   /** Another document's refused upload may have been made from this one. */
-  private static boolean mayQuote(Upload upload, Purge.Builder purge) {
-    return !upload.getReason().isEmpty() && upload.getBegunRevision() <= purge.getCutRevision();
+  private boolean mayQuote(Upload upload, Purge.Builder purge) {
+    return !upload.getReason().isEmpty()
+        && upload.getBegunRevision() <= purge.getCutRevision()
+        && (!notesReads(upload)
+            || versionsRead(upload).anyMatch(it -> isOf(it.getDocument(), purge)));
+  }
+
+  private boolean notesReads(Upload upload) {
+    return readsNotedAfter
+        .get()
+        .filter(after -> upload.getBegunRevision() > after.getValue())
+        .isPresent();
+  }
+
+  /** The kept version and later ones have no erased content, and others may name their files. */
+  private boolean isGone(Version version, Purge.Builder purge) {
+    return documents.isWithdrawn(version)
+        && (!purge.hasKeptVersion()
+            || ProjectionName.isHidden(version.getDocument())
+            || UnpurgedVersions.erases(purge.build(), version));
   }
 
   private static Upload.Builder redacted(Upload upload) {
@@ -272,9 +486,7 @@ final class Purges {
   private Upload blanked(Upload upload, Purge.Builder purge) {
     Upload now = uploads.get(upload.getId()).orElse(upload);
     boolean isGone =
-        now.hasVersion()
-            ? documents.isWithdrawn(now.getVersion())
-            : now.getState() != Upload.State.OPEN;
+        now.hasVersion() ? isGone(now.getVersion(), purge) : now.getState() != Upload.State.OPEN;
     if (!isGone || now.getBegunRevision() > purge.getCutRevision()) {
       return upload;
     }
@@ -285,11 +497,13 @@ final class Purges {
     return blank.build();
   }
 
-  /** Of those that don't name their documents, all of the document's readers' go. */
+  /** Results from before format 8 don't name their versions, so all that may be of these go. */
   private String endResults(Purge.Builder purge) {
     var page = Result.newBuilder();
     uploads.endResults(
         uploads.openResults(purge.getAfter(), page).stream()
+            .map(this::revoke)
+            .filter(it -> it.getUploadsReadCount() == 0 && it.getQueryOrder() == 0)
             .filter(it ->
                 it.getDocumentsReadCount() == 0
                     ? purge.getUsersList().contains(it.getUser())
@@ -326,7 +540,7 @@ final class Purges {
       blank.setUpload(redacted(result.getUpload()));
     }
     for (Version.Builder version : blank.getVersionsBuilderList()) {
-      if (isOf(version.getDocument(), purge) && documents.isWithdrawn(version.build())) {
+      if (isOf(version.getDocument(), purge) && isGone(version.build(), purge)) {
         version.setInfo(purge.getBlanks().getInfo());
       }
     }

@@ -1,0 +1,113 @@
+package io.spinecut.cluster.catalog.state;
+
+import com.google.protobuf.Int64Value;
+import io.spinecut.cluster.catalog.proto.Purge;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import java.util.Optional;
+
+/**
+ * From format 8: the versions that a purge keeps, but whose files or manifest come in part from
+ * those that it erases. They are the one that was the latest at its start, and the appends and
+ * updates that have gone on from it. Each needs new files before the purge can delete the old.
+ */
+final class UnpurgedVersions {
+  private final Documents documents;
+  private final Table<Upload> uploads;
+
+  /** By document and number. Some that are removed, or have new files, may be left. */
+  private final Table<Int64Value> numbers;
+
+  UnpurgedVersions(Store store, Documents documents, Table<Upload> uploads) {
+    this.documents = documents;
+    this.uploads = uploads;
+    numbers = new Table<>(store, "unpurged", Int64Value.parser());
+  }
+
+  /** Whether the version was stored before the purge began, and wasn't the latest then. */
+  static boolean erases(Purge purge, Version version) {
+    return purge.hasKeptVersion()
+        && predates(version, purge)
+        && version.getNumber() != purge.getKeptVersion();
+  }
+
+  private static boolean predates(Version version, Purge purge) {
+    return version.getCommittedRevision() < purge.getRevision();
+  }
+
+  /** Whether these files, of a version that the purge doesn't erase, have to be replaced. */
+  boolean contains(Upload upload, Purge purge) {
+    return predates(upload.getVersion(), purge)
+        ? documents.isAppended(upload.getId())
+        : upload.getUnpurged();
+  }
+
+  void begin(Purge purge) {
+    if (documents.isLatestAppended(purge.getDocument())) {
+      add(purge.getDocument(), purge.getKeptVersion());
+    }
+  }
+
+  private void add(String document, long number) {
+    numbers.put(Int64Value.of(number), document, Table.ordered(number));
+  }
+
+  /** After an upload has committed on top of {@code base}. */
+  void followCommit(String uploadId, String base, Purge purge) {
+    if (documents.isAppended(uploadId)
+        && uploads.get(base).filter(it -> contains(it, purge)).isPresent()) {
+      Upload upload = uploads.get(uploadId).orElseThrow();
+      uploads.put(upload.toBuilder().setUnpurged(true).build(), uploadId);
+      add(purge.getDocument(), upload.getVersion().getNumber());
+    }
+  }
+
+  /** An earlier purge's late rewrite may share what this one erases, and then doesn't count. */
+  void followSwitch(String uploadId, Purge purge) {
+    Upload upload = uploads.get(uploadId).orElseThrow();
+    if (upload.getUnpurged()
+        && Conventions.isPurged(uploadId)
+        && documents.sharedBy(uploadId).stream().allMatch(id -> isClean(id, purge))) {
+      uploads.put(upload.toBuilder().clearUnpurged().build(), uploadId);
+    }
+  }
+
+  private boolean isClean(String segment, Purge purge) {
+    Upload upload = uploads.get(segment).orElseThrow();
+    return Conventions.isPurged(segment)
+        && !erases(purge, upload.getVersion())
+        && !contains(upload, purge);
+  }
+
+  boolean isEmpty(String document) {
+    return numbers.first(1, document).isEmpty();
+  }
+
+  /**
+   * The one to write anew next, unless none turns up within a page. The kept version comes first,
+   * since the others can share most of its new chunks. Then the newest does, so that no further
+   * append joins them.
+   */
+  Optional<Version> next(Purge purge) {
+    String name = purge.getDocument();
+    Optional<Version> next = ifUnpurged(purge.getKeptVersion(), purge);
+    for (int dropped = 0; next.isEmpty() && dropped < Table.PAGE_RECORDS; dropped++) {
+      Optional<Long> newest = numbers.last(name).map(Int64Value::getValue);
+      if (newest.isEmpty()) {
+        break;
+      }
+      next = ifUnpurged(newest.get(), purge);
+      if (next.isEmpty()) {
+        numbers.delete(name, Table.ordered(newest.get()));
+      }
+    }
+    return next;
+  }
+
+  private Optional<Version> ifUnpurged(long number, Purge purge) {
+    return Optional.of(number)
+        .filter(it -> documents.isListed(purge.getDocument(), it))
+        .map(it -> documents.resolve(purge.getDocument(), it))
+        .filter(it -> contains(uploads.get(it.getUploadId()).orElseThrow(), purge));
+  }
+}
