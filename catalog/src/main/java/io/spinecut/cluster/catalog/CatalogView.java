@@ -1,5 +1,6 @@
 package io.spinecut.cluster.catalog;
 
+import com.google.common.base.Suppliers;
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.DocumentProjections;
 import io.spinecut.cluster.catalog.proto.Member;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -53,10 +55,11 @@ public final class CatalogView {
       Map<String, Token> tokens,
       Map<Long, Member> disks,
       List<Member> memberList,
+      Supplier<List<Placement>> placementList,
       Map<String, List<ProjectionEntry>> projections) {
 
     static final Copy EMPTY =
-        new Copy(0, 0, 0, Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of());
+        new Copy(0, 0, 0, Map.of(), Map.of(), Map.of(), Map.of(), List.of(), List::of, Map.of());
 
     Copy with(Changes changes) {
       // Most revisions only overtake tickets.
@@ -70,6 +73,7 @@ public final class CatalogView {
             tokens,
             disks,
             memberList,
+            placementList,
             projections);
       }
       Map<String, Member> newMembers = new HashMap<>(members);
@@ -101,6 +105,11 @@ public final class CatalogView {
           newTokens,
           newDisks,
           newMembers.values().stream().sorted(Comparator.comparing(Member::getId)).toList(),
+          Suppliers.memoize(() ->
+              newPlacements.values().stream()
+                  .sorted(Comparator.comparing(Placement::getUploadId))
+                  .toList())
+              ::get,
           newProjections);
     }
 
@@ -331,9 +340,11 @@ public final class CatalogView {
 
   /** The placement of every upload that has committed and is not yet deleted, by upload ID. */
   public List<Placement> placements() {
-    return copy.placements.values().stream()
-        .sorted(Comparator.comparing(Placement::getUploadId))
-        .toList();
+    return copy.placementList.get();
+  }
+
+  public int placementCount() {
+    return copy.placements.size();
   }
 
   /**

@@ -13,20 +13,25 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Tells other nodes this one's URL, and learns theirs, so that a console can go on when its
  * coordinator is lost. One that is down stays listed, since it may be back by then.
+ *
+ * <p>The same calls carry warnings, so that any status shows what only one node knows.
  */
 final class ApiAddresses extends ApiAddressGrpc.ApiAddressImplBase {
   static final Duration TICK = Duration.ofSeconds(1);
 
-  /** Between questions to a node whose URL is known. It changes only with a restart. */
+  /** Between questions to a node whose URL is known. */
   private static final int TICKS_TO_ASK_AGAIN = 15;
 
   private static final Duration DEADLINE = Duration.ofSeconds(2);
 
   private final Map<String, String> urlsByAddress = new ConcurrentHashMap<>();
+  private final Map<String, List<String>> warningsByAddress = new ConcurrentHashMap<>();
+  private volatile Supplier<List<String>> ownWarnings = List::of;
   private volatile String own = "";
   private long ticks;
 
@@ -34,9 +39,19 @@ final class ApiAddresses extends ApiAddressGrpc.ApiAddressImplBase {
     own = url;
   }
 
+  void share(Supplier<List<String>> warnings) {
+    ownWarnings = warnings;
+  }
+
+  /** Those that any node has shared, this one included, when it was last asked. */
+  List<String> warnings() {
+    return warningsByAddress.values().stream().flatMap(List::stream).distinct().sorted().toList();
+  }
+
   @Override
   public void get(ApiUrlRequest request, StreamObserver<ApiUrl> reply) {
-    Replies.unary(reply, () -> ApiUrl.newBuilder().setUrl(own).build());
+    Replies.unary(
+        reply, () -> ApiUrl.newBuilder().setUrl(own).addAllWarnings(ownWarnings.get()).build());
   }
 
   List<String> urls() {
@@ -46,9 +61,12 @@ final class ApiAddresses extends ApiAddressGrpc.ApiAddressImplBase {
   /** Takes the addresses of the nodes that may coordinate. It waits for none. One thread. */
   void tick(List<String> addresses, Function<String, Channel> channels) {
     urlsByAddress.keySet().retainAll(addresses);
+    warningsByAddress.keySet().retainAll(addresses);
     boolean asksAll = ticks++ % TICKS_TO_ASK_AGAIN == 0;
     for (String address : addresses) {
-      if (asksAll || !urlsByAddress.containsKey(address)) {
+      if (asksAll
+          || !urlsByAddress.containsKey(address)
+          || warningsByAddress.containsKey(address)) {
         Channel channel = channels.apply(address);
         Thread.startVirtualThread(() -> ask(address, channel));
       }
@@ -57,16 +75,17 @@ final class ApiAddresses extends ApiAddressGrpc.ApiAddressImplBase {
 
   private void ask(String address, Channel channel) {
     try {
-      String url =
+      ApiUrl reply =
           ApiAddressGrpc.newBlockingStub(channel)
               .withDeadlineAfter(DEADLINE.toMillis(), TimeUnit.MILLISECONDS)
-              .get(ApiUrlRequest.getDefaultInstance())
-              .getUrl();
-      if (!url.isEmpty()) {
-        urlsByAddress.put(address, url);
+              .get(ApiUrlRequest.getDefaultInstance());
+      if (!reply.getUrl().isEmpty()) {
+        urlsByAddress.put(address, reply.getUrl());
       }
+      warningsByAddress.compute(
+          address, (_, _) -> reply.getWarningsCount() == 0 ? null : reply.getWarningsList());
     } catch (StatusRuntimeException downOrOlder) {
-      // It is asked again.
+      warningsByAddress.remove(address);
     }
   }
 }

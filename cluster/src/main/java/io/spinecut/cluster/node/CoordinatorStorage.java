@@ -36,6 +36,7 @@ import io.spinecut.cluster.storage.Suspects;
 import io.spinecut.tree.memory.MemoryPool;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -52,6 +53,7 @@ public final class CoordinatorStorage implements AutoCloseable {
   private final StrayCopies strays;
   private final Chore straySearch;
   private final Chore lease;
+  private final Healer healing;
   private final Chore healer;
   private final Conversions conversions;
   private final Chore converter;
@@ -86,7 +88,7 @@ public final class CoordinatorStorage implements AutoCloseable {
     census = new Chore("census", TICK, TICK, () -> peers.census().tick(peers));
     strays = new StrayCopies(peers);
     straySearch = new Chore("stray-copies", TICK, TICK, strays::tick);
-    var healing = new Healer(node, peers, manifests);
+    healing = new Healer(node, peers, manifests);
     lease = new Chore("healer-lease", TICK, settings.healInterval(), healing::askForLease);
     healer = new Chore("healer", TICK, TICK, healing::tick);
     conversions = uploads.conversions(node);
@@ -128,7 +130,12 @@ public final class CoordinatorStorage implements AutoCloseable {
   }
 
   Inspector newInspector(Function<Member, Optional<Heartbeat>> heartbeats) {
-    return new Inspector(peers, heartbeats);
+    return new Inspector(peers, heartbeats, healing::wake);
+  }
+
+  /** Empty unless the healer runs here, and fails. */
+  List<String> healerWarnings() {
+    return healing.warnings();
   }
 
   Standing standing() {

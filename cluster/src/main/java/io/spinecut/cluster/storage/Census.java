@@ -79,7 +79,12 @@ public final class Census {
   private volatile boolean lacksCopies;
   private volatile @Nullable Long surveyedNanos;
   private long seenRevision = -1;
+  private List<Member> seenMembers = List.of();
   private @Nullable Long takenNanos;
+
+  boolean lacksCopies() {
+    return lacksCopies;
+  }
 
   public OpenFiles latest() {
     return latest;
@@ -91,17 +96,20 @@ public final class Census {
   public void tick(Peers peers) {
     long revision = peers.view().revision();
     List<Member> members = peers.view().members();
-    boolean urgent =
-        revision != seenRevision || members.stream().anyMatch(this::isUnheard) || lacksCopies;
+    boolean isInDoubt = members.stream().anyMatch(this::isUnheard) || lacksCopies;
     long rest =
-        urgent
+        isInDoubt || revision != seenRevision
             ? Math.max(LEAST_REST_NANOS, Survey.REST_NANOS_PER_MEMBER * members.size())
             : peers.settings().healInterval().toNanos();
+    if (!isInDoubt && members.equals(seenMembers)) {
+      rest = Math.max(rest, Pace.CENSUS.restNanos(peers.view()));
+    }
     if (!members.isEmpty()
         && (takenNanos == null || peers.concurrency().nanoTime() - takenNanos >= rest)) {
       takenNanos = peers.concurrency().nanoTime();
       var _ = take(members, Survey.ofDrafts(members, peers), peers);
       seenRevision = revision;
+      seenMembers = members;
     }
   }
 

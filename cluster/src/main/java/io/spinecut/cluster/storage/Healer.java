@@ -1,12 +1,15 @@
 package io.spinecut.cluster.storage;
 
+import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.storage.PassFailures.Part;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A lease keeps the work on one coordinator, but any number of healers are safe at once: each
  * changes a group by compare-and-set on the state that it read before its survey.
+ *
+ * <p>Once it has a survey, no part of a pass, and no placement, can stop another by failing.
  */
 public final class Healer {
   private static final String LEASE = "healer";
@@ -31,6 +36,7 @@ public final class Healer {
   private final String node;
   private final Peers peers;
   private final Manifests manifests;
+  private final PassFailures failures = new PassFailures();
   private final Fills fills;
   private final UnplacedFiles unplacedFiles;
 
@@ -38,7 +44,13 @@ public final class Healer {
   private Map<String, Assignment> assignments = Map.of();
   private volatile boolean leads;
   private volatile @Nullable Long passingSinceNanos;
+  private volatile boolean woken;
   private boolean busy = true;
+
+  /** Whether the last pass found every worker and every copy as it should be. */
+  private boolean calm;
+
+  private List<Member> seenMembers = List.of();
   private long seenRevision;
   private long passedNanos;
 
@@ -46,7 +58,7 @@ public final class Healer {
     this.node = node;
     this.peers = peers;
     this.manifests = manifests;
-    this.fills = new Fills(peers.concurrency());
+    this.fills = new Fills(peers.concurrency(), failures);
     this.unplacedFiles = new UnplacedFiles(peers);
     this.setbacks = new Setbacks(peers);
     this.passedNanos = peers.concurrency().nanoTime() - peers.settings().healInterval().toNanos();
@@ -71,33 +83,72 @@ public final class Healer {
     if (!leads) {
       setbacks = new Setbacks(peers);
       assignments = Map.of();
+      calm = false;
+      failures.forget();
     } else if (isDue(now - passedNanos)) {
       passedNanos = now;
-      busy = false;
       passingSinceNanos = now;
       try {
-        busy = pass();
+        var _ = pass();
       } finally {
         passingSinceNanos = null;
       }
     }
   }
 
-  private boolean isDue(long sinceLastNanos) {
-    boolean wanted = busy || fills.hasNews() || peers.view().revision() != seenRevision;
-    return sinceLastNanos >= peers.settings().healInterval().toNanos()
-        || wanted && sinceLastNanos >= Survey.REST_NANOS_PER_MEMBER * peers.view().members().size();
+  /** Brings the next pass forward, as after a sign of damage. Any thread may call it. */
+  public void wake() {
+    woken = true;
   }
 
-  /** Surveys, changes placements, deletes and copies. Returns whether another pass has work. */
+  /** The parts that have failed in the last few passes of this node. Any thread may call it. */
+  public List<String> warnings() {
+    return failures.warnings(node);
+  }
+
+  private boolean isDue(long sinceLastNanos) {
+    CatalogView view = peers.view();
+    boolean isChanged = view.revision() != seenRevision;
+    boolean isRoutine =
+        calm
+            && !woken
+            && !peers.census().lacksCopies()
+            && (!isChanged || view.members().equals(seenMembers));
+    if (isRoutine && sinceLastNanos < (isChanged ? Pace.PASS : Pace.IDLE_PASS).restNanos(view)) {
+      return false;
+    }
+    boolean wanted = busy || woken || fills.hasNews() || isChanged;
+    return sinceLastNanos >= peers.settings().healInterval().toNanos()
+        || wanted && sinceLastNanos >= Survey.REST_NANOS_PER_MEMBER * view.members().size();
+  }
+
+  /**
+   * Surveys, changes placements, deletes and copies. Returns whether another pass has work. If a
+   * part has failed, it throws that failure once the other parts are done.
+   */
   public boolean pass() {
+    woken = false;
+    busy = false;
+    calm = false;
+    failures.run(Part.SURVEY, () -> busy = heal(survey()));
+    if (failures.endPass().orElse(null) instanceof RuntimeException failure) {
+      calm = false;
+      throw failure;
+    }
+    return busy;
+  }
+
+  private Survey survey() {
     peers.view().refresh();
     seenRevision = peers.view().revision();
     readAssignments();
-    List<Member> members = peers.view().members();
-    Survey survey = Survey.take(members, assignments, peers);
-    new WorkerListKeepers(peers).tend(survey);
-    setbacks.noteAbsences(members, survey);
+    seenMembers = peers.view().members();
+    return Survey.take(seenMembers, assignments, peers);
+  }
+
+  private boolean heal(Survey survey) {
+    failures.run(Part.WORKER_LIST, () -> new WorkerListKeepers(peers).tend(survey));
+    setbacks.noteAbsences(seenMembers, survey);
 
     var receivers = new Receivers(assignments.values(), survey, setbacks);
     var planner =
@@ -107,20 +158,32 @@ public final class Healer {
     List<Repairs.Step> steps = new ArrayList<>();
     for (Assignment before : assignments.values()) {
       placements.put(before.upload(), before.placement());
-      PlacementPlanner.Plan plan = planner.plan(before);
-      if (!plan.unsettled().isEmpty()) {
-        steps.add(Repairs.Step.of(before.placement(), plan, survey));
-      }
+      failures
+          .attempt(Part.PLACEMENTS, () -> planner.plan(before))
+          .filter(plan -> !plan.unsettled().isEmpty())
+          .ifPresent(plan -> steps.add(Repairs.Step.of(before.placement(), plan, survey)));
     }
-    boolean changed = carryOut(steps, repairs, survey, placements);
-    UnplacedFiles.Sight unplaced = unplacedFiles.look(survey);
-    new Sweeper(peers, survey, placements, unplaced).run();
-    // The groups don't wait for the census, which may have much to ask the catalog.
+    boolean changed =
+        failures
+            .attempt(Part.PLACEMENTS, () -> carryOut(steps, repairs, survey, placements))
+            .orElse(false);
+    // The groups wait neither for the unplaced files nor for the census, which may have much to
+    // ask the catalog.
     repairs.start();
-    planner.plan(peers.census().take(members, survey, peers)).forEach(repairs::add);
-    planner.plan(unplaced).forEach(repairs::add);
+    UnplacedFiles.Sight unplaced =
+        failures
+            .attempt(Part.UNPLACED_FILES, () -> unplacedFiles.look(survey))
+            .orElse(new UnplacedFiles.Sight(Set.of(), Set.of(), List.of()));
+    failures.run(
+        Part.DELETING, () -> fills.start(new Sweeper(peers, survey, placements, unplaced).jobs()));
+    failures.run(
+        Part.OPEN_FILES,
+        () -> planner.plan(peers.census().take(seenMembers, survey, peers)).forEach(repairs::add));
+    failures.run(Part.UNPLACED_FILES, () -> planner.plan(unplaced).forEach(repairs::add));
     repairs.start();
-    return fills.await() || changed;
+    boolean hasMore = fills.await() || changed;
+    calm = !hasMore && steps.isEmpty() && unplaced.shortages().isEmpty() && survey.isComplete();
+    return hasMore;
   }
 
   /**
@@ -146,7 +209,7 @@ public final class Healer {
         }
       }
       int end = Math.min(steps.size(), done + wave);
-      for (Placement after : repairs.carryOut(steps.subList(done, end), survey)) {
+      for (Placement after : repairs.carryOut(steps.subList(done, end), survey, failures)) {
         changed |= !after.equals(placements.put(after.getUploadId(), after));
       }
       done = end;

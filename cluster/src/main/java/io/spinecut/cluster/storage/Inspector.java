@@ -57,11 +57,18 @@ public final class Inspector {
 
   private final Peers peers;
   private final Function<Member, Optional<Heartbeat>> heartbeats;
+  private final Runnable onNews;
   private volatile Findings latest = Findings.NONE;
   private long lookedNanos;
   private long roundNanos;
 
   public Inspector(Peers peers, Function<Member, Optional<Heartbeat>> heartbeats) {
+    this(peers, heartbeats, () -> {});
+  }
+
+  /** {@code onNews} is told when a worker has restarted or found damage. */
+  public Inspector(Peers peers, Function<Member, Optional<Heartbeat>> heartbeats, Runnable onNews) {
+    this.onNews = onNews;
     this.peers = peers;
     this.heartbeats = heartbeats;
     roundNanos = peers.concurrency().nanoTime();
@@ -79,7 +86,9 @@ public final class Inspector {
     forgetTheDead(members);
 
     long rest = Math.max(Census.LEAST_REST_NANOS, Survey.REST_NANOS_PER_MEMBER * members.size());
-    boolean isRound = peers.concurrency().nanoTime() - roundNanos >= RESTS_PER_ROUND * rest;
+    boolean isRound =
+        peers.concurrency().nanoTime() - roundNanos
+            >= Math.max(RESTS_PER_ROUND * rest, Pace.INSPECTION.restNanos(peers.view()));
     Map<Long, Stamp> due = due(members, isRound);
     if (due.isEmpty() || peers.concurrency().nanoTime() - lookedNanos < rest) {
       return;
@@ -92,6 +101,7 @@ public final class Inspector {
     Survey survey = Survey.take(workers, assignments, peers);
     due.keySet().removeIf(disk -> survey.report(disk).isEmpty());
     if (!latest.stamps.entrySet().containsAll(due.entrySet())) {
+      onNews.run();
       var _ = peers.census().take(members, Survey.ofDrafts(members, peers), peers);
     }
 

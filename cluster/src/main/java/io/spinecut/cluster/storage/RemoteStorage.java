@@ -92,7 +92,7 @@ public final class RemoteStorage implements StorageService {
 
   @Override
   public Inventory inventory(InventoryRequest request) {
-    return call(0, stub -> stub.takeInventory(request));
+    return InventoryPages.gather(request, page -> call(0, stub -> stub.takeInventory(page)));
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,18 +96,18 @@ final class Repairs {
 
   /** Makes a plan's changes, and queues its copying. Returns the placement as it then is. */
   Placement carryOut(Placement before, PlacementPlanner.Plan plan, Survey survey) {
-    return queue(prepare(before, plan, survey), plan, survey);
+    return queue(prepare(before, plan, survey, _ -> {}), plan, survey);
   }
 
-  /** The same for several, side by side. */
-  List<Placement> carryOut(List<Step> steps, Survey survey) {
+  /** The same for several, side by side. One that fails stays as it was. */
+  List<Placement> carryOut(List<Step> steps, Survey survey, PassFailures failures) {
     Map<Boolean, List<Step>> bySmallness =
         steps.stream().collect(partitioningBy(it -> it.before.getChunkGroupsCount() <= FEW_CHUNKS));
     List<Placement> after = new ArrayList<>();
     bySmallness.forEach((areSmall, some) -> {
       int width = areSmall ? PLACEMENTS_AT_ONCE : 1;
       List<Prepared> prepared =
-          peers.concurrency().map(some, width, it -> prepare(it.before, it.plan, survey));
+          peers.concurrency().map(some, width, it -> tryToPrepare(it, survey, failures));
       for (int at = 0; at < some.size(); at++) {
         after.add(queue(prepared.get(at), some.get(at).plan, survey));
       }
@@ -114,9 +115,36 @@ final class Repairs {
     return after;
   }
 
-  private Prepared prepare(Placement before, PlacementPlanner.Plan plan, Survey survey) {
+  private Prepared tryToPrepare(Step step, Survey survey, PassFailures failures) {
+    try {
+      return prepare(
+          step.before, step.plan, survey, e -> failures.note(PassFailures.Part.PLACEMENTS, e));
+    } catch (RuntimeException e) {
+      if (e instanceof SpinecutException known && known.retryable()) {
+        // The catalog is out of reach, and each of the others would wait for it too.
+        throw e;
+      }
+      failures.note(PassFailures.Part.PLACEMENTS, e);
+      return new Prepared(step.before, List.of());
+    }
+  }
+
+  /** {@code onLastingFault} is told if waiting won't make the version's files known. */
+  private Prepared prepare(
+      Placement before,
+      PlacementPlanner.Plan plan,
+      Survey survey,
+      Consumer<SpinecutException> onLastingFault) {
     Placement after = change(before, plan.changes());
-    return new Prepared(after, needed(after, plan, survey));
+    try {
+      return new Prepared(after, needed(after, plan, survey));
+    } catch (SpinecutException e) {
+      LOG.warn("Upload {} cannot be repaired yet: {}", after.getUploadId(), e.getMessage());
+      if (!e.retryable() && e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        onLastingFault.accept(e);
+      }
+      return new Prepared(after, List.of());
+    }
   }
 
   private Placement queue(Prepared prepared, PlacementPlanner.Plan plan, Survey survey) {
@@ -179,17 +207,15 @@ final class Repairs {
     if (needed.isEmpty()) {
       return List.of();
     }
-    try {
-      listFiles(placement, survey, files);
-    } catch (SpinecutException e) {
-      LOG.warn("Upload {} cannot be repaired yet: {}", placement.getUploadId(), e.getMessage());
-      return List.of();
-    }
+    listFiles(placement, survey, files);
     return List.copyOf(needed);
   }
 
   void add(Repair repair) {
-    var lane = new Fills.Lane(repair.worker().getDiskId(), repair.isOfGroup());
+    var lane =
+        new Fills.Lane(
+            repair.worker().getDiskId(),
+            repair.isOfGroup() ? Fills.Kind.GROUPS : Fills.Kind.OTHER_FILES);
     queues.computeIfAbsent(lane, _ -> new ArrayList<>()).add(repair);
     repair.sources().forEach(source -> senders.add(source.getAddress()));
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's side of {@link StorageService}. */
@@ -85,13 +86,17 @@ public final class StorageWorker implements StorageService {
   }
 
   private Inventory holdings(InventoryRequest request) {
-    if (request.getDraftsOnly()) {
-      return store.inventory(
-          it -> Holdings.isDrafts(it) || request.getConversionsList().contains(it.getUpload()));
-    }
-    Set<String> only = Set.copyOf(request.getOnlyUploadsList());
+    Set<String> only =
+        Set.copyOf(
+            request.getDraftsOnly() ? request.getConversionsList() : request.getOnlyUploadsList());
+    Predicate<Holding> isWanted =
+        it ->
+            only.contains(it.getUpload())
+                || (request.getDraftsOnly() ? Holdings.isDrafts(it) : only.isEmpty());
     return Fingerprints.abridge(
-        store.inventory(it -> only.isEmpty() || only.contains(it.getUpload())), request);
+        store.inventory(
+            all -> InventoryPages.select(all.stream().filter(isWanted).toList(), request)),
+        request);
   }
 
   @Override

@@ -58,6 +58,7 @@ final class Survey {
   private final Map<Holding, List<Seen>> byGroup = new HashMap<>();
   private final Set<Long> failedDisks = new HashSet<>();
   private final List<Member> receivers = new ArrayList<>();
+  private boolean isComplete = true;
 
   /** No answer is older. */
   final long startNanos;
@@ -160,6 +161,7 @@ final class Survey {
     }
     Report report = answer.report;
     if (report == null) {
+      isComplete = false;
       return;
     }
     reports.put(report.member.getDiskId(), report);
@@ -182,6 +184,11 @@ final class Survey {
         .filter(upload -> !assignments.containsKey(upload))
         .distinct()
         .toList();
+  }
+
+  /** Whether every worker that was asked has answered. */
+  boolean isComplete() {
+    return isComplete;
   }
 
   Collection<Report> reports() {

@@ -1,11 +1,15 @@
 package io.spinecut.cluster.storage;
 
+import com.google.common.collect.Lists;
+import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Sweeper {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
-  private static final int WIDTH = 64;
+  private static final int FOLDERS_PER_CALL = 256;
 
   private final Peers peers;
   private final Survey survey;
@@ -31,27 +35,36 @@ final class Sweeper {
     this.unplaced = unplaced;
   }
 
-  void run() {
-
-    peers.concurrency().map(List.copyOf(survey.reports()), WIDTH, this::sweep);
+  /** One for each worker that has garbage. None copies anything, so each returns false. */
+  Map<Fills.Lane, Supplier<Boolean>> jobs() {
+    Map<Fills.Lane, Supplier<Boolean>> jobs = new LinkedHashMap<>();
+    for (Survey.Report report : survey.reports()) {
+      long disk = report.member().getDiskId();
+      List<Target> garbage =
+          report.entries().keySet().stream()
+              .filter(holding -> isGarbage(disk, holding))
+              .map(holding -> Holdings.target(disk, holding))
+              .toList();
+      if (!garbage.isEmpty()) {
+        jobs.put(new Fills.Lane(disk, Fills.Kind.DELETIONS), () -> drop(report.member(), garbage));
+      }
+    }
+    return jobs;
   }
 
-  private boolean sweep(Survey.Report report) {
-    long disk = report.member().getDiskId();
-    List<Target> garbage =
-        report.entries().keySet().stream()
-            .filter(holding -> isGarbage(disk, holding))
-            .map(holding -> Holdings.target(disk, holding))
-            .toList();
-    try {
-      if (!garbage.isEmpty()) {
-        peers.storage(report.member()).drop(garbage);
+  private boolean drop(Member worker, List<Target> garbage) {
+    for (List<Target> some : Lists.partition(garbage, FOLDERS_PER_CALL)) {
+      try {
+        peers.storage(worker).drop(some);
+      } catch (SpinecutException e) {
+        LOG.warn("{} could not delete files: {}", worker.getId(), e.getMessage());
+        // A folder that can't be deleted says nothing about the next.
+        if (!e.code().equals("DISK_FAILED")) {
+          break;
+        }
       }
-      return true;
-    } catch (SpinecutException e) {
-      LOG.warn("{} could not delete files: {}", report.member().getId(), e.getMessage());
-      return false;
     }
+    return false;
   }
 
   private boolean isGarbage(long disk, Holding holding) {

@@ -33,7 +33,6 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -649,10 +648,10 @@ public final class WorkerStore implements AutoCloseable {
    * @throws SpinecutException if the disk as a whole can't be read
    */
   Inventory inventory() {
-    return inventory(_ -> true);
+    return inventory(all -> new InventoryPages.Page(all, ""));
   }
 
-  Inventory inventory(Predicate<Holding> wanted) {
+  Inventory inventory(Function<List<Holding>, InventoryPages.Page> choice) {
     try {
       label.requireReadable();
     } catch (IOException e) {
@@ -665,7 +664,9 @@ public final class WorkerStore implements AutoCloseable {
     long free = freeBytes();
     Inventory.Builder inventory =
         Inventory.newBuilder().setDisk(diskId()).setAcceptsData(free > 0).setFreeBytes(free);
-    for (Holding holding : holdings().stream().filter(wanted).toList()) {
+    InventoryPages.Page page = choice.apply(holdings());
+    inventory.setMoreAfter(page.moreAfter());
+    for (Holding holding : page.holdings()) {
       List<String> names = namesIn(holding);
       if (!names.isEmpty() && !isDurable(holding)) {
         continue;
