@@ -35,7 +35,7 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
   private static final int GROWTH = 3;
 
   private final IngestWorker ingest;
-  private final IngestEndpoint memory;
+  private final TaskMemory memory;
   private final IngestWorker.Compute compute;
   private final RightOfWay rightOfWay;
   private final Shelf.Opener opener;
@@ -50,7 +50,7 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
       Shelf.Opener opener) {
     this.rightOfWay = rightOfWay;
     this.ingest = ingest;
-    this.memory = memory;
+    this.memory = new TaskMemory(memory::within, Heap::blame);
     this.compute = compute;
     this.opener = opener;
   }
@@ -76,11 +76,10 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
     noteIfUrgent(task);
     long bytes = task.getInputsList().stream().mapToLong(Input::getBytes).sum();
     if (task.hasEdit()) {
-      return memory.within(
-          GROWTH * bytes + IngestEndpoint.bytesFor(task.getEdit()),
-          () -> Heap.within(() -> edit(task, shelves)));
+      return memory.run(
+          GROWTH * bytes + IngestEndpoint.bytesFor(task.getEdit()), () -> edit(task, shelves));
     }
-    return memory.within(GROWTH * bytes, () -> Heap.within(() -> perform(task, shelves)));
+    return memory.run(GROWTH * bytes, () -> perform(task, shelves));
   }
 
   private Report perform(Task task, Shelf.Opener shelves) {
