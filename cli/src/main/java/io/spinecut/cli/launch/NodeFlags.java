@@ -78,8 +78,8 @@ public final class NodeFlags {
       }
     }
     if (role == Role.CATALOG) {
-      // Other nodes fail only the work that ran out. A voter must not go on from half a step.
-      flags.add("-XX:+ExitOnOutOfMemoryError");
+      // Only a full heap may clear the HeapCanary, however long ago the last collection was.
+      flags.add("-XX:SoftRefLRUPolicyMSPerMB=100000000");
     }
     return flags;
   }

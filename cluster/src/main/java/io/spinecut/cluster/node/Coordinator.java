@@ -9,6 +9,7 @@ import io.spinecut.cluster.api.ConsoleFailover;
 import io.spinecut.cluster.api.DerivationRoutes;
 import io.spinecut.cluster.api.DocumentRoutes;
 import io.spinecut.cluster.api.Guard;
+import io.spinecut.cluster.api.HeapStrikes;
 import io.spinecut.cluster.api.Metrics;
 import io.spinecut.cluster.api.ProjectionRoutes;
 import io.spinecut.cluster.api.PurgeRoutes;
@@ -36,6 +37,7 @@ import io.spinecut.cluster.projections.ProjectionAdvisor;
 import io.spinecut.cluster.projections.ProjectionBudget;
 import io.spinecut.cluster.projections.ProjectionBuilder;
 import io.spinecut.cluster.projections.ProjectionGuesser;
+import io.spinecut.cluster.projections.ProjectionRoom;
 import io.spinecut.cluster.projections.ProjectionSettings;
 import io.spinecut.cluster.purge.Leftovers;
 import io.spinecut.cluster.purge.Purger;
@@ -77,6 +79,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a coordinator together. It keeps nothing durable but its audit log and its witness. */
 final class Coordinator {
@@ -127,13 +130,14 @@ final class Coordinator {
       CatalogLink link,
       BooleanSupplier leads,
       AppendEndpoint appends,
+      Routes routes,
       ApiAddresses apis,
       SharedForms forms,
       Consumer<String> onStop,
       Parts parts) {
     var coordinator = new Coordinator(config, identity, link, parts);
     appends.serve(coordinator.storage.uploads());
-    return coordinator.serve(config, identity, link, leads, apis, forms, onStop, parts);
+    return coordinator.serve(config, identity, link, leads, routes, apis, forms, onStop, parts);
   }
 
   private ApiServer serve(
@@ -141,6 +145,7 @@ final class Coordinator {
       NodeIdentity identity,
       CatalogLink link,
       BooleanSupplier leads,
+      Routes routes,
       ApiAddresses apis,
       SharedForms forms,
       Consumer<String> onStop,
@@ -185,7 +190,7 @@ final class Coordinator {
     var newVersions = new NewVersions(view, queries, storage.manifests());
     parts.add(new Chore("new-versions", REFRESH, REFRESH.dividedBy(2), newVersions::follow));
     CatalogAdmin voters = new CatalogAdmin(channels, link.voters());
-    Routes routes = new Routes();
+
     StoredResults stored = new StoredResults(catalog, view, transfers::get);
     ResultService results = new ResultService(queries, stored);
     new QueryRoutes(queries, results, catalog, storage.manifests(), projections, leads)
@@ -205,6 +210,7 @@ final class Coordinator {
     if (key != null) {
       parts.add(new Chore("api-certificate", UPKEEP, UPKEEP, key::reload));
     }
+    apis.share(storage::healerWarnings);
     new StatusRoutes(
             view,
             voters,
@@ -214,7 +220,7 @@ final class Coordinator {
             inspector,
             queries,
             metrics,
-            () -> key == null ? List.of() : key.warnings(Instant.now()))
+            () -> warnings(key, apis))
         .addTo(routes);
     new AdminRoutes(view, voters, tickets, storage::dependsOn, config.dir()).addTo(routes);
     new TokenRoutes(catalog, view, tickets).addTo(routes);
@@ -238,6 +244,8 @@ final class Coordinator {
     parts.add(new Chore("projection-guesses", Duration.ZERO, GUESSES, guesser::tick));
     parts.add(new Chore("projection-uses", UPKEEP, UPKEEP, () -> projections.reportUses(catalog)));
     parts.add(new Chore("projection-budget", UPKEEP, UPKEEP, budget::enforce));
+    var room = new ProjectionRoom(config.id(), catalog, view, monitor::heartbeat);
+    parts.add(new Chore("projection-room", GUESSES, ProjectionRoom::rest, room::tick));
     var lost = new LostBuilds(catalog, view, inspector::latest);
     parts.add(new Chore("lost-projections", UPKEEP, UPKEEP, lost::discard));
     metrics.watch(view, builder, projections);
@@ -246,6 +254,7 @@ final class Coordinator {
     parts.add(new Chore("api-addresses", Duration.ZERO, ApiAddresses.TICK, findApis));
     var failover = new ConsoleFailover(apis::urls);
     failover.addTo(routes);
+    new HeapStrikes(catalog).watch(routes);
     ApiServer api;
     try {
       api =
@@ -287,6 +296,11 @@ final class Coordinator {
             .filter(member -> member.getRole() == Member.Role.COORDINATOR)
             .map(Member::getAddress);
     return Stream.concat(link.voters().seats().stream(), apart).toList();
+  }
+
+  private static List<String> warnings(@Nullable ReloadingKey key, ApiAddresses apis) {
+    List<String> own = key == null ? List.of() : key.warnings(Instant.now());
+    return Stream.concat(own.stream(), apis.warnings().stream()).toList();
   }
 
   private void refresh() {

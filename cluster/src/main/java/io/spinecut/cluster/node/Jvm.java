@@ -2,6 +2,7 @@ package io.spinecut.cluster.node;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.spinecut.tree.memory.HeapCanary;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.FunctionDescriptor;
@@ -25,7 +26,7 @@ final class Jvm {
   private static final int NICENESS = 10;
 
   /** As with {@code ExitOnOutOfMemoryError}. */
-  private static final int OUT_OF_HEAP_STATUS = 3;
+  static final int OUT_OF_HEAP_STATUS = 3;
 
   private Jvm() {}
 
@@ -78,12 +79,25 @@ final class Jvm {
    * the node half alive.
    */
   static void endIfAThreadRunsOutOfHeap() {
+    whenAThreadRunsOutOfHeap(Jvm::halt);
+  }
+
+  /** The same for a node that coordinates. A voter can't wait to be told, so it has a canary. */
+  static void restartIfAThreadRunsOutOfHeap(boolean isVoter) {
+    if (isVoter) {
+      HeapCanary.arm();
+    }
+    whenAThreadRunsOutOfHeap(HeapCanary::kill);
+    Restart.onceTheHeapRunsOut();
+  }
+
+  private static void whenAThreadRunsOutOfHeap(Runnable reaction) {
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
       try {
         LOG.error("thread {} ended", thread.getName(), error);
       } finally {
         if (error instanceof OutOfMemoryError) {
-          halt();
+          reaction.run();
         }
       }
     });

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.node;
 
 import io.spinecut.cluster.api.ApiServer;
+import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.OwnVoter;
 import io.spinecut.cluster.catalog.RemoteCatalog;
@@ -116,10 +117,15 @@ public final class Node implements AutoCloseable {
 
   /** {@code faults} lets a test come between a worker's task pool and its engine. */
   static Node start(NodeConfig config, UnaryOperator<TaskService.Engine> faults) {
+    return start(config, faults, new Routes());
+  }
+
+  private static Node start(
+      NodeConfig config, UnaryOperator<TaskService.Engine> faults, Routes routes) {
     NodeTunings.check();
     Node node = new Node(config);
     try {
-      node.assemble(config, faults);
+      node.assemble(config, faults, routes);
     } catch (RuntimeException e) {
       node.close();
       throw e;
@@ -129,13 +135,20 @@ public final class Node implements AutoCloseable {
 
   /** Runs a node until the process is told to stop. It throws if the node can't go on. */
   public static void run(NodeConfig config) {
-    Jvm.endIfAThreadRunsOutOfHeap();
+    run(config, new Routes());
+  }
+
+  /** It serves {@code routes} too, which lets a test add a request. */
+  static void run(NodeConfig config, Routes routes) {
     Jvm.spareCompiler();
     Spill.useFolder(config.dir());
-    if (config.role() != NodeConfig.Role.WORKER) {
+    if (config.role() == NodeConfig.Role.WORKER) {
+      Jvm.endIfAThreadRunsOutOfHeap();
+    } else {
+      Jvm.restartIfAThreadRunsOutOfHeap(config.role() == NodeConfig.Role.CATALOG);
       Jvm.lowerOptimizerPriority();
     }
-    Node node = start(config);
+    Node node = start(config, UnaryOperator.identity(), routes);
     if (node.worker != null) {
       node.parts.add(IdleMemory.start(node.worker.dropCaches(), node.worker.tasks()::calls));
       LastWord.prepare(node.worker.tasks()::blameRunningTasks);
@@ -163,7 +176,8 @@ public final class Node implements AutoCloseable {
     return Optional.ofNullable(api);
   }
 
-  private void assemble(NodeConfig config, UnaryOperator<TaskService.Engine> faults) {
+  private void assemble(
+      NodeConfig config, UnaryOperator<TaskService.Engine> faults, Routes routes) {
     NodeIdentity identity = NodeIdentity.load(config.secrets());
     occupy(config.dir());
     Channels channels = parts.add(new Channels(identity));
@@ -203,7 +217,16 @@ public final class Node implements AutoCloseable {
       BooleanSupplier leads = own == null ? () -> false : own::leads;
       api =
           Coordinator.start(
-              config, identity, link, leads, appends, apis, forms, failure::complete, parts);
+              config,
+              identity,
+              link,
+              leads,
+              appends,
+              routes,
+              apis,
+              forms,
+              failure::complete,
+              parts);
       apis.announce(config.apiUrl(api.url().getPort()));
     }
     LOG.atInfo()

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
  */
 public final class Heap {
   private static final String FULL = "OUT_OF_MEMORY";
+  private static final String NEARLY_FULL = "the heap is nearly full; try again later";
   private static final String TOO_LARGE = "QUERY_OUT_OF_MEMORY";
 
   /** The heap is looked at about once for this many bytes announced. */
@@ -72,14 +73,14 @@ public final class Heap {
 
   /**
    * Does some work, and then frees what room it announced and didn't use. If it runs out of heap
-   * all the same, and the process is one that survives that, this throws {@link #full}.
+   * all the same, this throws {@link #full}, with that error as its cause.
    */
   public static <T> T within(Supplier<T> work) {
     try {
       return work.get();
     } catch (OutOfMemoryError e) {
       WANTED.set(CAPACITY);
-      throw full();
+      throw new SpinecutException(SpinecutException.Kind.OVERLOADED, FULL, NEARLY_FULL, e);
     } finally {
       PROMISES.release();
     }
@@ -97,8 +98,7 @@ public final class Heap {
 
   /** The retryable error of work that found the heap full, through its own fault or another's. */
   public static SpinecutException full() {
-    return new SpinecutException(
-        SpinecutException.Kind.OVERLOADED, FULL, "the heap is nearly full; try again later");
+    return new SpinecutException(SpinecutException.Kind.OVERLOADED, FULL, NEARLY_FULL);
   }
 
   public static boolean isFull(SpinecutException error) {

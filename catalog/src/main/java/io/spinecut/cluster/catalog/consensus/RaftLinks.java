@@ -41,6 +41,9 @@ final class RaftLinks {
   }
 
   CompletableFuture<RaftReply> call(RaftPeer peer, RaftCall.Builder call, long deadlineMillis) {
+    if (HeapFence.isClosed()) {
+      return CompletableFuture.failedFuture(HeapFence.refusal());
+    }
     String id = peer.getId().toString();
     long sent = System.nanoTime();
     CompletableFuture<RaftReply> result = new CompletableFuture<>();

@@ -58,6 +58,9 @@ final class Snapshots implements StateMachineStorage {
   }
 
   void save(RocksStore store, TermIndex last) throws IOException {
+    if (HeapFence.isClosed()) {
+      throw new IOException(HeapFence.refusal());
+    }
     Files.createDirectories(dir);
     Path target = folderOf(last);
     if (!Files.exists(target)) {

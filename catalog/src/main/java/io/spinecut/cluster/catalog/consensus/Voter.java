@@ -178,6 +178,7 @@ public final class Voter implements AutoCloseable {
   }
 
   synchronized Replica replica() {
+    HeapFence.check();
     if (unsound != null) {
       throw SpinecutException.unavailable(
           "VOTER_NOT_READY", "Voter " + config.name() + " waits for the others, as " + unsound);
@@ -247,7 +248,7 @@ public final class Voter implements AutoCloseable {
 
   /** Starts the replica again if that could help, and returns it if it works. */
   private synchronized Optional<Replica> mend() {
-    if (closed || unsound != null) {
+    if (closed || unsound != null || HeapFence.isClosed()) {
       return Optional.empty();
     }
     if (outOfRoom) {
@@ -284,7 +285,9 @@ public final class Voter implements AutoCloseable {
   }
 
   private synchronized Optional<Replica> working() {
-    return closed || outOfRoom || unsound != null ? Optional.empty() : Optional.of(replica());
+    return closed || outOfRoom || unsound != null || HeapFence.isClosed()
+        ? Optional.empty()
+        : Optional.of(replica());
   }
 
   private void keepSeat() {

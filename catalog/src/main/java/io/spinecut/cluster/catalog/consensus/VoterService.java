@@ -223,7 +223,9 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
 
   private RaftReply handle(RaftCall call) {
     Replica replica = replicas.get();
-    return replica.whileOpen(() -> replica.endpoint().handle(call));
+    RaftReply reply = replica.whileOpen(() -> replica.endpoint().handle(call));
+    HeapFence.check();
+    return reply;
   }
 
   private static VoterStatus status(Replica replica) {
@@ -258,6 +260,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
                 BackupFile.pages(store, page -> sendWhenReady(pages, page));
                 return true;
               });
+      HeapFence.check();
       pages.onCompleted();
     } catch (IOException | RuntimeException e) {
       pages.onError(RpcErrors.toStatus(e));
@@ -338,6 +341,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
                 result = completedFuture(Optional.of(Refusals.toResult(refusal)));
               }
               return result.thenApply(done -> {
+                HeapFence.check();
                 LeaderReply.Builder reply = LeaderReply.newBuilder().addAllVoters(voters);
                 reply.setEpoch(epoch.applyAsLong(replica));
                 done.ifPresent(reply::setResult);
