@@ -59,6 +59,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -249,6 +250,26 @@ public final class Query {
   /** The same query, which also reads every tile's namespace declarations, and hands those over. */
   public Query findingNamespaces(Consumer<Vocabulary.Found> receiver) {
     return new Query(this, sets, kept, List.of(Misreading.findingNamespaces(receiver)));
+  }
+
+  /**
+   * Throws {@code UNKNOWN_NAME} if it selects a name that occurs nowhere in the documents where it
+   * looks for that.
+   *
+   * @param isKnown tells the names that need no search, and is asked once for each
+   * @param runner answers a query on the same versions as this one
+   */
+  public void requireNames(Predicate<UsedName> isKnown, Function<Query, Result> runner) {
+    DeepStack.run(isDeep, () -> UsedName.in(written, documentNames()))
+        .forEach((name, step) -> {
+          if (!isKnown.test(name)) {
+            name.requirePresent(this, step, runner);
+          }
+        });
+  }
+
+  SpinecutException errorAt(int position, String code, String message) {
+    return source.error(position, code, message);
   }
 
   public String text() {

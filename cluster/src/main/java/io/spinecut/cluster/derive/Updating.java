@@ -103,6 +103,9 @@ public final class Updating implements Recipe {
               .filter(chunk -> mode == Mode.PURGE || spool.input(chunk).getBytes() > 0)
               .boxed()
               .collect(Collectors.toSet());
+      if (!edited.isEmpty()) {
+        MisspeltNames.requireNone(listings, versions, base, runner);
+      }
       Revising.Performer performer =
           (task, request, worker) -> {
             var editing = Task.newBuilder().setEdit(request);
