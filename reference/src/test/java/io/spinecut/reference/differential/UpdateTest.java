@@ -12,11 +12,15 @@ import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.reference.grammar.Derivation;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.tree.Description;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
+import io.spinecut.tree.splice.Repacking;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -112,6 +116,36 @@ class UpdateTest {
         tally.count(verdict.name());
       }
     }
+  }
+
+  @Test
+  void whatWasDeletedStaysGoneOnceTheSharedChunksAreConverted() {
+    IngestOptions lines = IngestOptions.of(Format.JSONL).withChunkBytes(500);
+    String kept = "{\"pay\":7,\"level\":\"a\"}\n".repeat(200);
+    Grown before = Grown.of(kept + "{\"pay\":999.25,\"level\":3,\"secret\":1}\n", lines);
+    Manifest updated = before.update("delete node /json/_[secret = 1]", lines.tiles()).manifest();
+    var successor = new Repacking.Successor(before.id() + "c5", before.manifest());
+    Manifest converted =
+        new Repacking(updated, 0, _ -> false)
+            .finish("updated", Map.of(before.id(), successor), List.of());
+
+    Manifest ingested = Grown.of(kept, lines).manifest();
+    for (Manifest same : List.of(updated, converted)) {
+      assertThat(same.description()).isEqualTo(ingested.description());
+      assertThat(same.profile().places(LabelTest.named(NodeKind.ELEMENT, "pay"))).isZero();
+    }
+  }
+
+  @Test
+  void aNameKeepsOnlyTheDecimalPlacesOfTheNumbersThatAreLeft() {
+    IngestOptions lines = IngestOptions.of(Format.JSONL).withChunkBytes(500);
+    String whole = "{\"n\":1}\n{\"n\":9}\n".repeat(100);
+    Grown grown = Grown.of(whole + "{\"n\":2.125}\n" + whole + "{\"n\":3.5}\n" + whole, lines);
+    LabelTest n = LabelTest.named(NodeKind.ELEMENT, "n");
+    grown = grown.update("delete node /json/_[n = 2.125]", lines.tiles());
+    assertThat(grown.manifest().profile().places(n)).isOne();
+    grown = grown.update("delete node /json/_[n = 3.5]", lines.tiles());
+    assertThat(grown.manifest().profile().places(n)).isZero();
   }
 
   @Test

@@ -93,6 +93,40 @@ public final class Census implements Profile {
     other.unlisted.forEach((kind, tally) -> unlistedTally(kind).merge(tally));
   }
 
+  /**
+   * Takes from another census how the same nodes may now be stored. That one may also count nodes
+   * that have been deleted since, so it gives no name, type or range.
+   */
+  public void allowForStorageOf(Census other) {
+    other.listed.forEach((key, theirs) -> {
+      if (key.kind() == NodeKind.TEXT || !key.kind().isNode()) {
+        // Whether these have rows of their own depends on the storage alone.
+        tally(key, true).types |= theirs.types;
+      }
+      if (listed.get(key) instanceof Tally own) {
+        own.allowForStorageOf(theirs);
+      }
+      if (mayBeUnlisted(key) && unlisted.get(key.kind()) instanceof Tally others) {
+        others.allowForStorageOf(theirs);
+      }
+    });
+    other.unlisted.forEach((kind, theirs) -> {
+      listed.forEach((key, own) -> {
+        if (key.kind() == kind && other.mayBeUnlisted(key)) {
+          own.allowForStorageOf(theirs);
+        }
+      });
+      if (unlisted.containsKey(kind) || kind == NodeKind.TEXT || !kind.isNode()) {
+        unlistedTally(kind).types |= theirs.types;
+        unlistedTally(kind).allowForStorageOf(theirs);
+      }
+    });
+  }
+
+  private boolean mayBeUnlisted(Key key) {
+    return !(listed.get(key) instanceof Tally named) || named.incomplete;
+  }
+
   /** Takes out some of its nodes. A name that is left with others keeps its flags and its range. */
   public void subtract(Census part) {
     part.listed.forEach((key, less) -> {
@@ -120,7 +154,10 @@ public final class Census implements Profile {
     return tally;
   }
 
-  /** Whether {@link #replace} would leave a name a type or an end of its range that it may lack. */
+  /**
+   * Whether {@link #replace} would leave a name a type, places or an end of its range that it may
+   * lack.
+   */
   public boolean needsMoreThan(Census lost, Census gained) {
     return listed.entrySet().stream()
         .anyMatch(it -> it.getValue().needsMoreThan(lost.of(it.getKey()), gained.of(it.getKey())));

@@ -106,13 +106,21 @@ public final class Tally {
     places = Math.max(places, other.places);
   }
 
+  void allowForStorageOf(Tally other) {
+    hasChildRows |= other.hasChildRows;
+    hasOtherText |= other.hasOtherText;
+  }
+
   void subtract(Tally part) {
     count = Math.max(0, count - part.count);
     values = Math.max(0, values - part.values);
     numbers = Math.max(0, numbers - part.numbers);
   }
 
-  /** Whether the lost nodes had a type or an end of the range that only the rest can confirm. */
+  /**
+   * Whether the lost nodes had a type, places or an end of the range that only the rest can
+   * confirm.
+   */
   boolean needsMoreThan(Tally lost, Tally gained) {
     if (incomplete) {
       return false;
@@ -120,7 +128,8 @@ public final class Tally {
     return (count > lost.count && (lost.types & ~gained.types) != 0)
         || (numbers > lost.numbers
             && ((reachesDown(lost) && !reachesDown(gained))
-                || (reachesUp(lost) && !reachesUp(gained))));
+                || (reachesUp(lost) && !reachesUp(gained))
+                || (lost.places >= places && gained.places < places)));
   }
 
   private boolean reachesDown(Tally part) {
@@ -141,6 +150,7 @@ public final class Tally {
     }
     if (isAll || (!incomplete && numbers <= lost.numbers)) {
       setRange(List.of());
+      places = 0;
     }
     add(gained);
     subtract(lost);

@@ -1,5 +1,8 @@
 package io.spinecut.tree.splice;
 
+import io.spinecut.tree.Rim;
+import io.spinecut.tree.census.Census;
+import io.spinecut.tree.census.DepthProfile;
 import io.spinecut.tree.spine.Manifest;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -207,9 +210,15 @@ public final class Repacking {
    */
   public Manifest finish(
       String baseSegment, Map<String, Successor> successors, List<Rewrite.Result> results) {
-    var parts = new ManifestParts(base.rim());
+    var parts =
+        new ManifestParts(
+            successors.values().stream().map(it -> it.manifest.rim()).reduce(base.rim(), Rim::or));
     base.addTo(parts.census, parts.depths);
-    successors.values().forEach(it -> parts.allowFor(it.manifest::addTo, it.manifest.rim()));
+    for (Successor successor : successors.values()) {
+      var whole = new Census();
+      successor.manifest.addTo(whole, new DepthProfile());
+      parts.census.allowForStorageOf(whole);
+    }
     for (int chunk : assembly.keptChunks()) {
       Successor other = successors.get(base.segmentOf(chunk));
       Successor from = other == null ? new Successor(baseSegment, base) : other;
