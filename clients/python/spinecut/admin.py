@@ -39,6 +39,7 @@ class Administration:
 
         `documents` is a glob of those that it is for. `writes` is a glob of the only ones that it
         may change, which it may read as well. The role is write if that is given, and else read.
+        If the reply is lost this raises an error: then look in `tokens` for one to revoke.
         """
         grant = {
             "user": user,
@@ -48,7 +49,9 @@ class Administration:
             "expiresInSeconds": None if expires is None else int(expires.total_seconds()),
         }
         headers = {"Content-Type": "application/json"}
-        request = Request("POST", _path("tokens"), headers, json.dumps(grant).encode)
+        request = Request(
+            "POST", _path("tokens"), headers, json.dumps(grant).encode, repeatable=False
+        )
         return self._cluster.send(request)
 
     def tokens(self) -> list[Json]:

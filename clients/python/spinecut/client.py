@@ -222,6 +222,8 @@ class Client:
             target = f"{'/'.join(['/v1/uploads', *action])}?{urlencode(upload)}&size={content.size}"
             return self._cluster.send(Request("POST", target, identity))
 
+        if options.keys() - {"skipBadLines", "dropRootAttributes"}:
+            self._require_table_options(document)
         status = _under(id, begin)
         activity = Activity(self._cluster, status, content.size)
         was_sent = False
@@ -256,6 +258,18 @@ class Client:
                 raise SpinecutError(
                     "SOURCE_CHANGED", f"{message}, and that is stored", False
                 ) from error
+
+    def _require_table_options(self, document: str) -> None:
+        """Releases before 0.6.0 would pass over them. This route came with the options."""
+        try:
+            self._cluster.send(
+                Request("GET", _path("documents", document, "columns", format="xml"))
+            )
+        except SpinecutError as error:
+            if error.code != "NO_SUCH_ROUTE":
+                raise
+            message = "the options for tables need a cluster of release 0.6.0 or later"
+            raise SpinecutError("OLDER_NODES", message, False, error.status) from error
 
     @contextmanager
     def _writing(self, document: str, request: Request, id: str | None) -> Iterator[None]:

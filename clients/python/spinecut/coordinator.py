@@ -25,6 +25,10 @@ _UNFRAMED = "the reply has neither a length nor chunks: it broke off, or a proxy
 T = TypeVar("T")
 
 
+class NotSent(SpinecutError):
+    """No connection was made, so the request has had no effect."""
+
+
 def read_json(response: HTTPResponse) -> Json:
     reply: Json = json.loads(response.read())
     return reply
@@ -36,7 +40,7 @@ class Request:
 
     After `silence` seconds without a reply, the connection is taken for lost, even if its
     coordinator is well; or sooner, if `has_stopped` says so. No attempt outlasts `deadline`, which
-    is a time of `time.monotonic`.
+    is a time of `time.monotonic`. One that isn't `repeatable` is sent at most once.
     """
 
     method: str
@@ -46,6 +50,7 @@ class Request:
     silence: float = 15.0
     deadline: float = math.inf
     has_stopped: Callable[[], bool] = lambda: False
+    repeatable: bool = True
 
     def within_deadline(self, seconds: float) -> float:
         return max(0.001, min(seconds, self.deadline - time.monotonic()))
@@ -64,6 +69,7 @@ class Coordinator:
 
     def send(self, request: Request, read: Callable[[HTTPResponse], T]) -> T:
         """Waits for the reply for as long as the coordinator answers its health check."""
+        connection = None
         try:
             connection = self._connect(request.within_deadline(_PROBE_TIMEOUT_SECONDS))
             with closing(connection), self._watched(connected := connection.sock, request):
@@ -81,7 +87,8 @@ class Coordinator:
         except ssl.SSLCertVerificationError as error:
             raise SpinecutError("UNTRUSTED", f"{self._address}: {error}", False) from error
         except (OSError, HTTPException) as error:
-            raise SpinecutError("UNREACHABLE", f"{self._address}: {error}", True) from error
+            kind = NotSent if connection is None else SpinecutError
+            raise kind("UNREACHABLE", f"{self._address}: {error}", True) from error
 
     def _read(self, response: HTTPResponse, read: Callable[[HTTPResponse], T]) -> T:
         status = response.status

@@ -7,14 +7,14 @@ from dataclasses import replace
 from http.client import HTTPResponse
 
 from .answers import Json
-from .coordinator import Coordinator, Request, T, read_json
+from .coordinator import Coordinator, NotSent, Request, T, read_json
 from .errors import SpinecutError
 
 _LONGEST_PAUSE_SECONDS = 1.0
 
 
 class Failover:
-    """Stays with a coordinator until it fails. Only requests that are safe to repeat go here."""
+    """Stays with a coordinator until it fails."""
 
     def __init__(self, coordinators: Sequence[Coordinator], patience: float) -> None:
         if not coordinators:
@@ -58,6 +58,10 @@ class Failover:
                 # The deadline is the caller's own, and a retry would start it afresh.
                 if not error.retryable or error.code == "DEADLINE_EXCEEDED":
                     raise
+                if not request.repeatable and not isinstance(error, NotSent):
+                    self._current = (index + 1) % count
+                    message = f"{error.message}; it may have been carried out, so it isn't repeated"
+                    raise SpinecutError(error.code, message, False, error.status) from error
                 rests_until[index] = time.monotonic() + error.retry_after * random.uniform(1, 1.5)
                 index = self._current = (index + 1) % count
                 _require_time(request)

@@ -12,8 +12,10 @@ from http.client import HTTPException, HTTPResponse
 from io import BytesIO
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Union
+from urllib.parse import quote
 
 from .errors import SpinecutError
+from .folders import is_marker, partitioned, require_no_table_log
 from .libraries import if_imported
 
 if TYPE_CHECKING:
@@ -31,9 +33,6 @@ _FORMATS = {
     ".tsv": "csv",
     ".parquet": "parquet",
 }
-_MARKER = re.compile(
-    r"_SUCCESS|_(common_)?metadata|_(started|committed)_(vacuum)?\d+|\..+\.crc|.*_\$folder\$"
-)
 _COMPRESSED = (".gz", ".bz2", ".xz", ".zst", ".zstd")
 
 
@@ -101,8 +100,7 @@ class Form:
         self._names = [source.name for source in sources if source.name]
         self._pieces: list[Source] = []
         for source in sources:
-            path = _partitioned(source.name) or source.name
-            name = re.sub(r'["\x00-\x1f]', "_", path.replace("\\", "/"))
+            name = _as_filename(partitioned(source.name) or source.name)
             header = f'Content-Disposition: form-data; name="source"; filename="{name}"'
             start = f"--{boundary}\r\n{header}\r\n\r\n".encode(errors="replace")
             self._pieces += [Source(start), source, Source(b"\r\n")]
@@ -127,22 +125,25 @@ def open_sources(
     """What can be read only once is first copied to a file, which `cleanup` deletes."""
     if isinstance(given, (list, tuple)):
         data = [each for each in given if not _is_marker(each)]
+        require_no_table_log([Path(each) for each in data if isinstance(each, (str, os.PathLike))])
         return Form([_open(each, cleanup) for each in data or given])
     source = _open(given, cleanup)
     # Only a form takes the name along.
     is_table = (format or source.format).lower() in ("csv", "parquet")
-    return Form([source]) if is_table and _partitioned(source.name) else source
+    return Form([source]) if is_table and partitioned(source.name) else source
 
 
 def _is_marker(given: Content) -> bool:
-    """Whether it is a file that Spark or Hadoop leaves beside its output, and holds no rows."""
-    return isinstance(given, (str, os.PathLike)) and bool(_MARKER.fullmatch(Path(given).name))
+    return isinstance(given, (str, os.PathLike)) and is_marker(Path(given))
 
 
-def _partitioned(name: str) -> str:
-    """The whole path of a file below a folder such as year=2024, which holds a column; or ""."""
-    path = os.path.abspath(name)
-    return path if "=" in os.path.dirname(path) and os.path.isfile(path) else ""
+def _as_filename(path: str) -> str:
+    """The coordinator reads columns from its folders, and undoes these escapes as Hive's."""
+    return re.sub(
+        r'["\\\x00-\x1f\x7f\udc80-\udcff]',
+        lambda found: quote(found[0], errors="surrogateescape"),
+        path.replace(os.sep, "/"),
+    )
 
 
 def _open(given: Any, cleanup: ExitStack) -> Source:

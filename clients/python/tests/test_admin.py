@@ -6,6 +6,7 @@ from datetime import timedelta
 from spinecut import Client, SpinecutError
 
 from .cluster import cluster
+from .proxy import proxy_to
 from .test_launcher import spinecut
 
 
@@ -32,6 +33,13 @@ class AdminTest(unittest.TestCase):
         self.assertFalse(admin.cancel("mine", user="ida"))
         self.assertEqual(admin.revoke_token(made["id"]), [])
         self.assertNotIn(made["id"], [each["id"] for each in admin.tokens()])
+
+    def test_a_token_is_asked_for_once_though_its_reply_is_lost(self) -> None:
+        with proxy_to(cluster().urls[0]) as proxy:
+            proxy.replies_to_lose = 1
+            with self.assertRaisesRegex(SpinecutError, "may have been carried out"):
+                Client([proxy.url], cluster().token).admin.create_token("once")
+        self.assertEqual([each["user"] for each in self.client.admin.tokens()].count("once"), 1)
 
     def test_the_command(self) -> None:
         token = spinecut("token", "create", "jo", "--documents", "shelf-*", "--writes", "jo-*")

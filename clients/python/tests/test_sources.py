@@ -15,6 +15,7 @@ import pandas as pd
 from spinecut import Client, SpinecutError
 
 from .cluster import LAUNCHER, cluster
+from .proxy import proxy_to
 from .test_launcher import spinecut
 
 
@@ -192,6 +193,35 @@ class SourcesTest(unittest.TestCase):
         self.client.ingest("parts", file)
         self.client.ingest("parts", [file], append=True)
         self.assertEqual(self.client.scalar("parts", "sum(/json/_[year = 2021]/n)"), 8)
+
+    def test_a_folders_value_is_kept_whatever_its_characters_and_length(self) -> None:
+        values = {"size": '27"', "user": "CORP\\ada", "a": "a" * 250, "b": "b" * 250}
+        file = self.folder.joinpath(*(f"{name}={it}" for name, it in values.items()), "t.csv")
+        file.parent.mkdir(parents=True)
+        file.write_text("n,m\n1,2\n")
+        self.client.ingest("folders", file)
+        self.client.export("folders", out := io.BytesIO())
+        self.assertEqual(json.loads(out.getvalue()), {"n": 1, "m": 2} | values)
+
+    def test_a_failed_attempt_is_passed_over_and_a_delta_table_refused(self) -> None:
+        files = [self.folder / name for name in ("a.csv", "b.csv", "_temporary/0/b.csv")]
+        for file in files:
+            file.parent.mkdir(parents=True, exist_ok=True)
+            file.write_text("n,m\n1,2\n")
+        self.client.ingest("attempts", files)
+        self.assertEqual(self.client.scalar("attempts", "sum(/json/_/n)"), 2)
+        (self.folder / "_delta_log").mkdir()
+        (self.folder / "_delta_log/0.json").touch()
+        self.assertRaisesRegex(SpinecutError, "a Delta table", self.client.ingest, "delta", files)
+
+    def test_options_are_not_sent_to_a_release_that_would_pass_over_them(self) -> None:
+        error = {"code": "NO_SUCH_ROUTE", "message": "no such route", "retryable": False}
+        with proxy_to(cluster().urls[0]) as proxy:
+            proxy.false_replies.append((404, {"error": error}))
+            with self.assertRaisesRegex(SpinecutError, "OLDER_NODES.*0.6.0"):
+                older = Client([proxy.url], cluster().token)
+                older.ingest("older", b"a,b\n", format="csv", header=False)
+            self.assertEqual(len(proxy.paths), 1)
 
     def test_arrow_has_the_values_of_mixed_leaves(self) -> None:
         self.client.ingest("leaves", b'{"x":1}{"x":"a"}', format="jsonl")

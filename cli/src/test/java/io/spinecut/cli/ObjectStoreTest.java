@@ -118,11 +118,16 @@ final class ObjectStoreTest {
       var _ = put("many/_SUCCESS", "");
       var _ = put("job/_SUCCESS", "");
       var _ = put("job/.part-0.jsonl.crc", "crc");
+      var _ = put("job/_temporary/0/attempt_0/part-0.jsonl", rows(0, 2));
       trial.assertSame("job/", List.of(put("job/part-0.jsonl", rows(0, 2))));
       String below = put("many/z/1.jsonl", rows(0, 1));
       trial.assertSame("many/*.jsonl", files);
       trial.assertSame("odd +/*", List.of(put("odd +/a b+é%41.jsonl", rows(0, 1))));
       trial.assertSame("many/**/?.jsonl", List.of(below));
+      var _ = put("lake/t/part-0.jsonl", rows(0, 1));
+      String log = put("lake/t/_delta_log/0.jsonl", rows(0, 1));
+      assertThat(trial.refusal(URL + "lake/**part*")).contains("lake/t/ is a Delta table");
+      trial.assertSame("lake/t/_delta_log/", List.of(log));
       assertThat(trial.refusal(URL + "many/*.csv")).contains("nothing matches");
     }
   }

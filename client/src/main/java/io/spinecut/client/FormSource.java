@@ -3,16 +3,21 @@ package io.spinecut.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /** Several files as the parts of one request's body. Each is opened when its turn comes. */
 final class FormSource implements Source {
+  private static final Pattern UNSAFE = Pattern.compile("[\"\\\\\\p{Cntrl}]");
+
   private final String boundary = UUID.randomUUID().toString();
   private final List<Source> pieces = new ArrayList<>();
 
@@ -44,7 +49,11 @@ final class FormSource implements Source {
 
   private void addPart(Path file, Source content) {
     Path path = isPartitioned(file) ? file.toAbsolutePath().normalize() : file;
-    String name = path.toString().replace('\\', '/').replaceAll("[\"\\p{Cntrl}]", "_");
+    // The coordinator reads columns from the folders, and undoes these escapes as Hive's.
+    String name =
+        UNSAFE
+            .matcher(path.toString().replace(File.separatorChar, '/'))
+            .replaceAll(found -> URLEncoder.encode(found.group(), UTF_8));
     add("--" + boundary + "\r\n");
     add("Content-Disposition: form-data; name=\"source\"; filename=\"" + name + "\"\r\n\r\n");
     pieces.add(content);

@@ -118,7 +118,24 @@ final class Uploader {
     return parts.uploaders() > 1 && upload.source().recipe().isEmpty();
   }
 
+  /** Releases before 0.6.0 would pass over them. This route came with the options. */
+  private void requireTableOptions() {
+    try {
+      transport.call(
+          new Request("GET", "documents", upload.document(), "columns").parameter("format", "xml"));
+    } catch (ApiException e) {
+      if (!e.code().equals("NO_SUCH_ROUTE")) {
+        throw e;
+      }
+      String message = "the options for tables need a cluster of release 0.6.0 or later";
+      throw new ApiException(e.status(), "OLDER_NODES", message, false, e);
+    }
+  }
+
   private DocumentVersion sendAndCommit() {
+    if (!upload.csv().isEmpty()) {
+      requireTableOptions();
+    }
     Request begin =
         upload.under() == null
             ? new Request("POST", "uploads")

@@ -59,6 +59,20 @@ class UploaderTest {
   }
 
   @Test
+  void optionsForTablesAreNotSentToAReleaseThatWouldPassOverThem() throws IOException {
+    try (var server =
+        new FakeCoordinator((_, request) ->
+            request.target().contains("/columns")
+                ? error(404, "NO_SUCH_ROUTE", false)
+                : COMMITTED)) {
+      var client = new SpinecutClient(ClientSettings.of(List.of(server.url()), "token"));
+      Upload upload = Upload.of("d", "csv", Source.of(file)).withCsv(CsvOptions.NONE.withSkip(1));
+      assertThatThrownBy(() -> client.ingest(upload)).hasMessageContaining("0.6.0");
+      assertThat(server.requests).hasSize(1);
+    }
+  }
+
+  @Test
   void aBodyThatOutlastsThePatienceSurvivesASecondBreak() throws IOException {
     Duration patience = Duration.ofSeconds(1);
     var sends = new AtomicInteger();

@@ -120,6 +120,56 @@ class JoinTest {
         });
   }
 
+  @Test
+  void whatIsLeftOutOfALaterSourceIsCheckedToo() {
+    for (String damaged :
+        List.of(
+            "<r k='2' k='1'><a/></r>",
+            "<r from='a&b'/>",
+            "<r from='&lost;'/>",
+            "<r>\n<a/>\n</r\f>",
+            "<!-- a -- b --><r/>",
+            "<r>\n</r>\n<!-- a -- b -->\n",
+            "<r/><?xml?>",
+            "<r/><!--\u0001-->")) {
+      String alone = Converted.plain(Format.XML, damaged);
+      var reading = new Reading(XML, false, TableOptions.NONE, true);
+      assertThat(alone).startsWith("!");
+      assertThat(
+              Converted.of(reading, "<r k='1'/>".getBytes(UTF_8), damaged.getBytes(UTF_8))
+                  .outcome())
+          .isEqualTo(alone.replaceFirst(" ", " f2: "));
+    }
+  }
+
+  @Test
+  void onlyAnEmptySourceIsRefusedAloneAndAcceptedAmongOthers() {
+    for (InputFormat format : List.of(XML, JSON, JSONL)) {
+      String good = format == XML ? "<r/>" : "[1]";
+      for (String odd :
+          List.of(
+              " \n",
+              "\ufeff",
+              "\ufeff\ufeff" + good,
+              "\f" + good,
+              good + "\f",
+              good + "\0",
+              "<?xml?>" + good,
+              " <?xml version='1.0'?>" + good,
+              good + good,
+              good + ",")) {
+        if (Outcome.isRefusal(Converted.plain(format.stored(), odd))) {
+          assertThat(Converted.of(format, false, good, odd).outcome())
+              .as(format + odd)
+              .startsWith("!");
+          assertThat(Converted.of(format, false, odd, good).outcome())
+              .as(format + odd)
+              .startsWith("!");
+        }
+      }
+    }
+  }
+
   private static void assertSameRefusal(InputFormat format, String good, String damaged) {
     String alone = Converted.plain(format.stored(), damaged);
     for (int place = 0; place < 3; place++) {

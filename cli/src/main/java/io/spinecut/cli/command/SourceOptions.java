@@ -7,6 +7,7 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.input.InputFormat;
 import io.spinecut.formats.input.JobMarkers;
 import io.spinecut.formats.input.Reading;
+import io.spinecut.formats.input.TableLog;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.tree.error.SpinecutException;
@@ -66,6 +67,7 @@ final class SourceOptions {
     if (Collections.frequency(files, STANDARD_INPUT) > 1) {
       throw new UsageException("only one FILE can be standard input");
     }
+    TableLog.requireNone(files);
     List<ConvertedSource.Named> sources = new ArrayList<>();
     for (Path file : files) {
       String name = file.equals(STANDARD_INPUT) ? "standard input" : file.toString();

@@ -22,12 +22,13 @@ final class FormParts implements Inputs {
   /** A coordinator keeps each part's name until the upload ends. */
   private static final int MOST_PARTS = 100_000;
 
+  /** Messages give a longer path by its part's number. All paths together have this on average. */
   private static final int NAME_LENGTH = 512;
 
   /** What the parser has found: a part's name, some of its bytes, or its end. */
   private sealed interface Event {}
 
-  private record Begin(String name) implements Event {}
+  private record Begin(String name, String path) implements Event {}
 
   private record Data(ByteBuffer bytes) implements Event {}
 
@@ -41,6 +42,7 @@ final class FormParts implements Inputs {
   private final Queue<Event> events = new ArrayDeque<>();
   private final byte[] buffer = new byte[READ_BYTES];
   private int parts;
+  private long pathChars;
   private boolean complete;
   private boolean failed;
 
@@ -63,8 +65,13 @@ final class FormParts implements Inputs {
   public @Nullable Input next() throws IOException {
     for (Event event; (event = peek()) != null; ) {
       events.remove();
-      if (event instanceof Begin(String name)) {
-        return new Input(name, new Part());
+      if (event instanceof Begin(String name, String path)) {
+        pathChars += path.length();
+        if (pathChars > (long) MOST_PARTS * NAME_LENGTH) {
+          throw SpinecutException.invalid(
+              "TOO_LONG", "the parts' filenames have at most 51,200,000 characters in all");
+        }
+        return new Input(name, new Part(), null, path);
       }
       if (event instanceof Field(String name)) {
         throw SpinecutException.invalid(
@@ -120,11 +127,10 @@ final class FormParts implements Inputs {
         events.add(new Field(String.valueOf(getName())));
         return;
       }
+      String path = name == null ? "" : name;
       events.add(
           new Begin(
-              name == null || name.isEmpty() || name.length() > NAME_LENGTH
-                  ? "source " + parts
-                  : name));
+              path.isEmpty() || path.length() > NAME_LENGTH ? "source " + parts : path, path));
     }
 
     @Override

@@ -114,14 +114,19 @@ public final class UploadRoutes {
       throw SpinecutException.invalid(
           "BAD_REQUEST", "to append, POST to this path with '/append' at its end");
     }
+    Requests.allowOnly(context, sourceParameters());
     return Optional.empty();
   }
 
   private static Optional<String> under(Context context) {
-    Requests.allowOnly(
-        context,
-        TableParameters.after(
-            "under",
+    Requests.allowOnly(context, sourceParameters("under"));
+    return Optional.of(target(context));
+  }
+
+  /** Any other is refused, since a misspelt option would store other rows than were meant. */
+  private static String[] sourceParameters(String... more) {
+    Stream<String> common =
+        Stream.of(
             "document",
             "format",
             "size",
@@ -130,8 +135,8 @@ public final class UploadRoutes {
             "dtdBytes",
             "dtdCrc32c",
             "dtdSha256",
-            "fingerprint"));
-    return Optional.of(target(context));
+            "fingerprint");
+    return TableParameters.after(Stream.concat(Stream.of(more), common).toArray(String[]::new));
   }
 
   private static String target(Context context) {
@@ -226,6 +231,7 @@ public final class UploadRoutes {
   }
 
   private void send(Context context, Caller caller) throws IOException {
+    Requests.allowOnly(context, "offset", "stop", "dtdBytes");
     long offset = Requests.number(context, "offset", MAX_OFFSET).orElse(0);
     String range = context.header("Content-Range");
     if (offset == 0 && range != null && !FROM_START.matcher(range).matches()) {
@@ -256,6 +262,7 @@ public final class UploadRoutes {
   }
 
   private void commit(Context context, Caller caller) throws IOException {
+    Requests.allowOnly(context, "sourceCrc32c", "sourceDigest");
     OptionalLong checksum = Requests.number(context, "sourceCrc32c", MAX_CHECKSUM);
     String digest = digest(context, "sourceDigest", "sourceCrc32c");
     SkippedLines skipped =

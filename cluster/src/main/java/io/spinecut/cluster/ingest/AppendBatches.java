@@ -22,7 +22,6 @@ import io.spinecut.tree.memory.Heap;
 import io.spinecut.tree.memory.Room;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +35,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /**
  * Group commit for small appends at a document's root. Those that wait while one version is made
@@ -57,11 +55,6 @@ final class AppendBatches {
 
   /** The wait for a batch's writers to return is at most this, and half of the batch's time. */
   private static final Duration LONGEST_LINGER = Duration.ofMillis(150);
-
-  /** A JSON value, or an XML root after at most the usual declaration. */
-  private static final Pattern PLAIN_START =
-      Pattern.compile(
-          "(<\\?xml version=\"1\\.0\"( encoding=\"(?i:utf-8)\")?\\?>)?[ \t\r\n]*+<[\\w\\x80-\\xff]|[ \t\r\n]*+[-\\w\"{\\[]");
 
   /** Appends that pass the same checks against a base, and so can pass them as one. */
   private record Kind(
@@ -96,20 +89,15 @@ final class AppendBatches {
         && peers.view().hasProjections();
   }
 
-  /** A version reports its own skipped lines, and joining would unpack a text once more. */
+  /**
+   * A version reports its own skipped lines. Joining would unpack a text once more, and pass over
+   * an empty one, which alone is refused.
+   */
   static boolean mayTake(ByteString text, SkippedLines table) {
     int signature = Math.min(text.size(), Compression.SIGNATURE_BYTES);
     return table.count() == 0
         && !Compression.isCompressed(text.substring(0, signature).toByteArray())
-        && isAllChecked(text);
-  }
-
-  /** Joining passes over an empty source, and only skims what stands outside an XML root. */
-  private static boolean isAllChecked(ByteString text) {
-    String bytes = text.toString(StandardCharsets.ISO_8859_1).stripTrailing();
-    return PLAIN_START.matcher(bytes).lookingAt()
-        && !bytes.endsWith("-->")
-        && !bytes.endsWith("?>");
+        && !text.isEmpty();
   }
 
   /** For the text of an append while it waits. */

@@ -3,6 +3,7 @@ package io.spinecut.cluster.remote;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.formats.input.JobMarkers;
+import io.spinecut.formats.input.TableLog;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,8 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -111,12 +114,18 @@ final class ObjectStore implements Server {
             .bucket(address.bucket)
             .encodingType(EncodingType.URL) // XML can't hold every character of a key.
             .prefix(address.key.substring(0, wildcard.start()));
+    // A folder that the source spells out is meant, whatever its name.
+    String folder = address.key.substring(0, address.key.lastIndexOf('/', wildcard.start()) + 1);
+    String place = "s3://" + address.bucket + "/" + folder;
+    Set<TableLog.Table> tables = new HashSet<>();
     String[] glob = WILDCARD.splitWithDelimiters(address.key, 0);
     List<RemoteFile> files = new ArrayList<>();
     for (boolean more = true; more && files.size() <= most; ) {
       var page = patience.persist(source, () -> page(source, request.build()));
       for (S3Object object : page.contents()) {
-        boolean isData = !object.key().endsWith("/") && !JobMarkers.isMarker(object.key());
+        String below = object.key().substring(Math.min(folder.length(), object.key().length()));
+        TableLog.tableOf(below).ifPresent(tables::add);
+        boolean isData = !object.key().endsWith("/") && !JobMarkers.isMarker(below);
         if (isData && matches(glob, object.key())) {
           files.add(
               file("s3://" + address.bucket + "/" + object.key(), object.eTag(), object.size()));
@@ -124,6 +133,11 @@ final class ObjectStore implements Server {
       }
       more = Boolean.TRUE.equals(page.isTruncated());
       request.continuationToken(page.nextContinuationToken());
+    }
+    for (TableLog.Table table : tables) {
+      if (files.stream().anyMatch(it -> it.getUrl().startsWith(place + table.folder()))) {
+        throw table.refusal(place);
+      }
     }
     // Not every store lists in this order.
     files.sort(

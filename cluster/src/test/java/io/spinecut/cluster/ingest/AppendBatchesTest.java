@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.formats.input.SkippedLines;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,17 +15,8 @@ class AppendBatchesTest {
     assertThat(AppendBatches.mayTake(ByteString.copyFromUtf8(text), SkippedLines.NONE)).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "",
-        " \n",
-        "<!-- a -- b --><r/>",
-        "<r/><!-- a -- b -->\n",
-        "<?xml?><r/>",
-        "<r/><?xml?>"
-      })
-  void whatJoiningWouldNotCheckGoesAlone(String text) {
-    assertThat(AppendBatches.mayTake(ByteString.copyFromUtf8(text), SkippedLines.NONE)).isFalse();
+  @Test
+  void anEmptyTextGoesAloneSinceJoiningWouldPassOverIt() {
+    assertThat(AppendBatches.mayTake(ByteString.EMPTY, SkippedLines.NONE)).isFalse();
   }
 }

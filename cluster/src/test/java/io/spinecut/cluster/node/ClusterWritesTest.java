@@ -8,9 +8,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +34,73 @@ class ClusterWritesTest {
   @AfterAll
   static void stop() {
     cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          delete nodes /json/_[not(stauts = 'active')] ~ 'stauts'; did you mean status?
+          for $r in /json/_ return replace value of node $r/qty with $r/qyt + 1 ~ 'qyt'
+          delete nodes /json/_[not(*[name() = 'due dat'] = 1)] ~ 'due dat'
+          delete nodes /json/_[not(qty = doc('kept')/json/_/qty)] ~ doc('kept') is named 'qty'
+          let $k := doc('kept')/json/_ return delete nodes /json/_[not(qty = $k/qty)] ~ doc('kept')
+          delete nodes /json/_[not(doc('wide')/json/k1999 = doc('wide')/json/k2000)] ~ 'k2000'
+          """)
+  void anUpdateWithAMisspeltNameChangesNothing(String update, String cause) {
+    long version = storeOrders();
+    for (boolean isDryRun : List.of(true, false)) {
+      ApiUser.Reply reply =
+          admin.post("/v1/documents/orders/update", Map.of("query", update, "dryRun", isDryRun));
+      assertThat(reply.refusal(400)).isEqualTo("UNKNOWN_NAME");
+      assertThat(reply.body()).contains(cause);
+    }
+    assertThat(admin.get("/v1/documents/orders").json().path("version").asLong())
+        .isEqualTo(version);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          delete nodes /json/_[stauts = 'active'] ~ 0
+          delete nodes /json/_[not(*[name() = 'due date'] = 1)] ~ 1
+          delete nodes /json/_[not(qty = doc('kept')/json/_/n)] ~ 1
+          delete nodes /json/_[qty = (doc('kept') | /)/json/_/n] ~ 1
+          delete nodes /json/_[qty > doc('wide')/json/k1999] ~ 2
+          """)
+  void oneWithoutTargetsOrWithNamesThatOccurIsCarriedOut(String update, int deleted) {
+    storeOrders();
+    JsonNode made = admin.post("/v1/documents/orders/update", Map.of("query", update)).expect(201);
+    assertThat(made.path("deleted").asInt()).isEqualTo(deleted);
+  }
+
+  /** The document wide has more names than a census lists. */
+  private long storeOrders() {
+    String members =
+        IntStream.range(0, 2_000).mapToObj("\"k%d\":1"::formatted).collect(Collectors.joining(","));
+    admin.send("PUT", "/v1/documents/wide?format=json", "{" + members + "}").expect(201);
+    admin.send("PUT", "/v1/documents/kept?format=csv", "n\n5\n").expect(201);
+    return admin
+        .send(
+            "PUT",
+            "/v1/documents/orders?format=csv",
+            "status,qty,due date\nactive,5,1\nclosed,7,2\n")
+        .expect(201)
+        .path("version")
+        .asLong();
+  }
+
+  @Test
+  void aMisspeltOptionStoresNothing() {
+    String path = "/v1/documents/options";
+    assertThat(admin.send("PUT", path + "?format=csv&skiplast=1", "a,b\n1,2\n").body())
+        .contains("unknown parameter 'skiplast'");
+    assertThat(admin.get(path).refusal(404)).isEqualTo("NO_SUCH_DOCUMENT");
   }
 
   @ParameterizedTest

@@ -9,10 +9,14 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What the cells of one column have shown, and the type that follows. */
 final class ColumnFindings {
+  private static final Pattern ADDRESS =
+      Pattern.compile("\\d{1,3}(\\.(1\\d\\d|2[0-4]\\d|25[0-5])){3}");
+
   private final Set<Cell> cells = EnumSet.noneOf(Cell.class);
 
   /** The first number such as 3.10, or empty. */
@@ -23,6 +27,12 @@ final class ColumnFindings {
 
   /** Whether another number has a point that can't group digits. */
   private boolean hasDecimalPoint;
+
+  /** Under a decimal comma: the first number whose points may be an address's or a version's. */
+  private String dotted = "";
+
+  /** Whether another number there can be no address. */
+  private boolean hasPlainAmount;
 
   void add(Cell cell) {
     cells.add(cell);
@@ -50,11 +60,25 @@ final class ColumnFindings {
     }
   }
 
+  /** Takes the spelling of a number, if points group its digits. */
+  void addGroupedByPoints(char[] chars, int from, int to, boolean mayBeVersion) {
+    if (mayBeVersion ? dotted.isEmpty() : !hasPlainAmount) {
+      String number = new String(chars, from, to - from);
+      if (mayBeVersion ? number.matches("\\d++\\.[\\d.]++") : ADDRESS.matcher(number).matches()) {
+        dotted = dotted.isEmpty() ? CsvColumn.shown(number) : dotted;
+      } else {
+        hasPlainAmount = !mayBeVersion;
+      }
+    }
+  }
+
   void addAll(ColumnFindings later) {
     cells.addAll(later.cells);
     zeroEnded = zeroEnded.isEmpty() ? later.zeroEnded : zeroEnded;
     maybeGrouped = maybeGrouped.isEmpty() ? later.maybeGrouped : maybeGrouped;
     hasDecimalPoint |= later.hasDecimalPoint;
+    dotted = dotted.isEmpty() ? later.dotted : dotted;
+    hasPlainAmount |= later.hasPlainAmount;
   }
 
   /** It is null for a column with no value yet. It throws if the user has to settle it. */
@@ -80,6 +104,21 @@ final class ColumnFindings {
                   CsvColumn.option(name, ColumnType.STRING),
                   CsvColumn.option(name, ColumnType.NUMBER)));
     }
+    if (!dotted.isEmpty()
+        && !hasPlainAmount
+        && given == null
+        && !reading.types().containsKey(name)
+        && type == ColumnType.NUMBER) {
+      throw SpinecutException.invalid(
+          ColumnSurvey.WRONG_TYPE,
+          "the column '%s' has %s, which with --decimal , is the number %s. To keep it as it is, give --type %s; for numbers, give --type %s"
+              .formatted(
+                  name,
+                  dotted,
+                  dotted.replace(".", ""),
+                  CsvColumn.option(name, ColumnType.STRING),
+                  CsvColumn.option(name, ColumnType.NUMBER)));
+    }
     return type;
   }
 
@@ -100,6 +139,8 @@ final class ColumnFindings {
     Wire.writeText(out, zeroEnded);
     Wire.writeText(out, maybeGrouped);
     out.writeBoolean(hasDecimalPoint);
+    Wire.writeText(out, dotted);
+    out.writeBoolean(hasPlainAmount);
   }
 
   static ColumnFindings read(DataInput in) throws IOException {
@@ -112,6 +153,8 @@ final class ColumnFindings {
     findings.zeroEnded = Wire.readText(in);
     findings.maybeGrouped = Wire.readText(in);
     findings.hasDecimalPoint = in.readBoolean();
+    findings.dotted = Wire.readText(in);
+    findings.hasPlainAmount = in.readBoolean();
     return findings;
   }
 }

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,12 @@ public final class ColumnSurvey {
   private final Map<String, ColumnFindings> columns = new LinkedHashMap<>();
   private long nameChars;
 
+  /**
+   * By whether the lines that {@code --skip-last} leaves out begin with totals, the first such
+   * source.
+   */
+  private final Map<Boolean, String> endings = new TreeMap<>();
+
   private ColumnSurvey() {}
 
   /** Reads CSV to its end. Of Parquet, it only looks at the columns in the folders' names. */
@@ -42,6 +49,10 @@ public final class ColumnSurvey {
           var records = new CsvRecords(source, reading.table(), badLines, heap);
           names = records.names();
           new CsvScan(records, reading, names.stream().map(survey::column).toList()).run();
+          if (records.firstOfLastLines().orElse(null) instanceof String line) {
+            survey.endings.putIfAbsent(
+                CsvTotals.isLabelled(line, records.separator()), input.name());
+          }
         }
         Partitions.survey(input, names, reading, survey::column);
       } catch (SpinecutException e) {
@@ -67,11 +78,16 @@ public final class ColumnSurvey {
     var both = new ColumnSurvey();
     for (ColumnSurvey part : List.of(this, later)) {
       part.columns.forEach((name, findings) -> both.column(name).addAll(findings));
+      part.endings.forEach(both.endings::putIfAbsent);
     }
     return both;
   }
 
   Map<String, ColumnType> types(Reading reading) {
+    TableOptions.require(
+        endings.size() < 2,
+        "--skip-last applies to every file. What it leaves out begins with totals in %s, but not in %s, which could lose rows. Ingest the files that end alike, and add the others with --append"
+            .formatted(endings.get(true), endings.get(false)));
     for (String name : reading.table().types().keySet()) {
       TableOptions.require(
           columns.containsKey(name),
@@ -94,6 +110,11 @@ public final class ColumnSurvey {
         Wire.writeText(out, column.getKey());
         column.getValue().write(out);
       }
+      out.writeInt(endings.size());
+      for (var ending : endings.entrySet()) {
+        out.writeBoolean(ending.getKey());
+        Wire.writeText(out, ending.getValue());
+      }
     });
   }
 
@@ -104,6 +125,9 @@ public final class ColumnSurvey {
           var survey = new ColumnSurvey();
           for (int left = in.readInt(); left > 0; left--) {
             survey.column(Wire.readText(in)).addAll(ColumnFindings.read(in));
+          }
+          for (int left = in.readInt(); left > 0; left--) {
+            survey.endings.put(in.readBoolean(), Wire.readText(in));
           }
           return survey;
         });

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * file is. Reading it throws a {@link SpinecutException} for a source that can't be converted. An
  * error that is found later, in the text, has to be {@linkplain #explain explained}.
  *
- * <p>A table that has had no {@link ColumnSurvey} gets one at the first read, and is then converted
- * from a temporary copy.
+ * <p>A table that has had no {@link ColumnSurvey} gets one when it is first needed, and is then
+ * converted from a temporary copy.
  */
 public final class ConvertedText extends BulkInputStream {
   private static final int STEP_BYTES = 128 << 10;
@@ -36,7 +36,6 @@ public final class ConvertedText extends BulkInputStream {
   private Inputs inputs;
   private Reading reading;
   private @Nullable RecordedInputs recorded;
-  private boolean hasBegun;
   private long earlierBytes;
   private int given;
   private boolean isPartial;
@@ -70,7 +69,7 @@ public final class ConvertedText extends BulkInputStream {
     return badLines.report().with(columns);
   }
 
-  /** Those of a table, in the order of its columns, once any of the text has been read. */
+  /** Those of a table, in the order of its columns, once the text has been read. */
   public Map<String, ColumnType> columnTypes() {
     return reading.types();
   }
@@ -115,10 +114,6 @@ public final class ConvertedText extends BulkInputStream {
       given = 0;
       text.truncate(0);
       try {
-        if (!hasBegun && reading.needsSurvey()) {
-          survey();
-        }
-        hasBegun = true;
         while (!ended && text.length() < STEP_BYTES) {
           step();
         }
@@ -136,25 +131,26 @@ public final class ConvertedText extends BulkInputStream {
     return count;
   }
 
-  private void survey() throws IOException {
-    Inputs rest = inputs;
-    Inputs.Input first = rest.next();
-    if (first == null) {
-      inputs = Inputs.of();
-      return;
-    }
+  /**
+   * Parquet has its own types, and so is only copied for the columns in its folders. The sources
+   * before the first that has any are converted alike under all types.
+   */
+  private boolean needsSurveyFrom(Inputs.Input source) {
+    return reading.needsSurvey()
+        && (reading.format() == InputFormat.CSV
+            || !Partitions.of(source).isEmpty()
+            || !reading.table().types().isEmpty());
+  }
+
+  private void surveyFrom(Inputs.Input first) throws IOException {
     Inputs head = Inputs.of(first);
-    inputs = () -> head.next() instanceof Inputs.Input input ? input : rest.next();
-    // Parquet has its own types, and so is only copied for the columns in its folders.
-    if (reading.format() == InputFormat.CSV
-        || !Partitions.of(first).isEmpty()
-        || !reading.table().types().isEmpty()) {
-      source = first.bytes(); // It is closed even if no copy can be made.
-      recorded = new RecordedInputs(inputs);
-      source = InputStream.nullInputStream();
-      reading = reading.with(ColumnSurvey.of(recorded, reading, budget, heap));
-      inputs = recorded.replay();
-    }
+    Inputs rest = inputs;
+    source = first.bytes(); // It is closed even if no copy can be made.
+    recorded =
+        new RecordedInputs(() -> head.next() instanceof Inputs.Input input ? input : rest.next());
+    source = InputStream.nullInputStream();
+    reading = reading.with(ColumnSurvey.of(recorded, reading, budget, heap));
+    inputs = recorded.replay();
   }
 
   private void step() throws IOException {
@@ -176,6 +172,10 @@ public final class ConvertedText extends BulkInputStream {
       }
       joiner.finish(text);
       ended = true;
+      return;
+    }
+    if (needsSurveyFrom(next)) {
+      surveyFrom(next);
       return;
     }
     name = next.name();

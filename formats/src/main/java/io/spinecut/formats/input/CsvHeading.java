@@ -37,7 +37,12 @@ record CsvHeading(String separator, long line, List<String> names) {
       CsvSample plain = sample(lines, separator, line);
       samples.add(declared != null ? plain : withSpaceIfUsual(lines, plain, line));
     }
-    CsvSample chosen = likeliest(samples, line);
+    CsvSample chosen = likeliest(samples, line, options);
+    if (given == null && ",".equals(options.decimal()) && chosen.splitsOneNumber()) {
+      throw refusal(
+          line,
+          "the comma may be decimal or separate two columns; give --delimiter ';' for one column, or --delimiter ','");
+    }
     if (chosen.names().isEmpty()) {
       throw refusal(
           line,
@@ -79,18 +84,19 @@ record CsvHeading(String separator, long line, List<String> names) {
       return plain;
     }
     CsvSample spaced = sample(lines, plain.separator() + " ", line);
-    return plain.compareToRarer(spaced) > 0 ? plain : spaced;
+    return plain.compareToRarer(spaced, TableOptions.NONE) > 0 ? plain : spaced;
   }
 
-  private static CsvSample likeliest(List<CsvSample> samples, long line) {
+  private static CsvSample likeliest(List<CsvSample> samples, long line, TableOptions options) {
     return samples.stream()
         .filter(it -> it.names().size() > 1)
-        .reduce((rarer, other) -> likelier(rarer, other, line))
+        .reduce((rarer, other) -> likelier(rarer, other, line, options))
         .orElse(samples.getLast());
   }
 
-  private static CsvSample likelier(CsvSample rarer, CsvSample other, long line) {
-    int order = other.compareToRarer(rarer);
+  private static CsvSample likelier(
+      CsvSample rarer, CsvSample other, long line, TableOptions options) {
+    int order = other.compareToRarer(rarer, options);
     if (order == 0) {
       throw refusal(
           line,

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class CsvRecords {
       "the line isn't valid UTF-8; save the file as UTF-8, as with iconv -f WINDOWS-1252 -t UTF-8";
 
   private final KeptLines lines;
+  private final @Nullable LeadingLines leading;
   private final BadLines badLines;
   private final CsvHeading heading;
   private final List<String> names;
@@ -41,12 +43,19 @@ final class CsvRecords {
   CsvRecords(InputStream source, TableOptions options, BadLines badLines, LongConsumer heap)
       throws IOException {
     Reader text = Decoding.toChars(source);
-    if (options.skipLast() instanceof Integer last && last > 0) {
-      text = new LeadingLines(text, last, heap);
-    }
-    lines = new KeptLines(text, heap);
+    leading =
+        options.skipLast() instanceof Integer last && last > 0
+            ? new LeadingLines(text, last, options.delimiter(), heap)
+            : null;
+    lines = new KeptLines(leading != null ? leading : text, heap);
     this.badLines = badLines;
     heading = CsvHeading.read(lines, options);
+    if (leading != null && !leading.useSeparator(separator())) {
+      throw BadLines.refusal(
+          heading.line(),
+          CsvRows.MALFORMED,
+          "the lines of white space at the end may be rows; to count them for --skip-last, give --delimiter");
+    }
     isBeforeHeading = !Boolean.FALSE.equals(options.header());
     int width = heading.names().size();
     names =
@@ -106,6 +115,8 @@ final class CsvRecords {
       var _ = records.next();
     } catch (CsvParseException | UncheckedIOException e) {
       // A stray quote has swallowed lines that may be good, so only the first is left out.
+      cells.isEmptyLine = false;
+      cells.innerLineEnds = 0;
       badLines.bad(line(), CsvRows.MALFORMED, causeOf(e) + (doubtsQuotes ? "; " + QUOTE_ALL : ""));
       startAt(line() + 1);
       return true;
@@ -134,8 +145,19 @@ final class CsvRecords {
   }
 
   /** Whether the record has nothing but spaces. */
-  boolean isBlank() {
+  private boolean isBlank() {
     return cells.count == 1 && cells.isBlank;
+  }
+
+  /** The record's last line, or 0 if it is empty in the sense of {@link LeadingLines}. */
+  long lastFilledLine() {
+    return cells.isEmptyLine ? 0 : cells.line + cells.innerLineEnds;
+  }
+
+  /** The first line that {@code --skip-last} has left out, once all records have been read. */
+  Optional<String> firstOfLastLines() {
+    return Optional.ofNullable(leading)
+        .flatMap(it -> it.lastLines().lines().filter(line -> !line.isBlank()).findFirst());
   }
 
   /** Where the record starts. */
@@ -223,6 +245,8 @@ final class CsvRecords {
     long line;
     int count;
     boolean isBlank;
+    boolean isEmptyLine;
+    int innerLineEnds;
     boolean holdsRows;
     @Nullable String fault;
 
@@ -236,6 +260,7 @@ final class CsvRecords {
       line = linesBefore + startingLineNumber;
       lines.keepFrom(line);
       count = 0;
+      innerLineEnds = 0;
       holdsRows = false;
       fault = null;
     }
@@ -244,6 +269,16 @@ final class CsvRecords {
     protected void addField(char[] source, int offset, int length, boolean quoted) {
       int column = count++;
       isBlank = length > 0 && source[offset] <= ' ' && new String(source, offset, length).isBlank();
+      isEmptyLine =
+          column == 0
+              && !quoted
+              && (length == 0
+                  || (Character.isWhitespace(source[offset])
+                      && new String(source, offset, length).isBlank()));
+      for (int at = offset, end = offset + length; quoted && at < end; at++) {
+        boolean isLoneReturn = source[at] == '\r' && (at + 1 == end || source[at + 1] != '\n');
+        innerLineEnds += source[at] == '\n' || isLoneReturn ? 1 : 0;
+      }
       if (column >= isQuoted.length) {
         return;
       }

@@ -27,15 +27,19 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
    * Above 0 if this reading is likelier than one with a rarer separator, and 0 if there is no
    * telling. Both split the heading.
    */
-  int compareToRarer(CsvSample rarer) {
+  int compareToRarer(CsvSample rarer, TableOptions options) {
     int order = Integer.compare(fitting().size(), rarer.fitting().size());
     order = order != 0 ? order : Boolean.compare(rarer.splitsQuotes(), splitsQuotes());
     if (order != 0) {
       return order;
     }
     boolean isProse = separator.endsWith(" ") || names.stream().anyMatch(it -> it.startsWith(" "));
-    if (rarer.separator.startsWith("\t") || isProse || rarer.hasOnlyInAmounts(separator)) {
+    if (rarer.separator.startsWith("\t") || isProse || rarer.hasOnlyInAmounts(separator, options)) {
       return -1;
+    }
+    if (Boolean.FALSE.equals(options.header())) {
+      // A name seldom has a separator in it, but the cells of a row may well all have some.
+      return 0;
     }
     order = Integer.compare(names.size(), rarer.names.size());
     return order == 0 && fitting().isEmpty() ? -1 : order;
@@ -48,13 +52,24 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
                 > 1);
   }
 
-  private boolean hasOnlyInAmounts(String mark) {
+  private boolean hasOnlyInAmounts(String mark, TableOptions options) {
+    boolean startsWithRow = Boolean.FALSE.equals(options.header());
     List<String> cells =
-        rows.stream().flatMap(List::stream).filter(it -> it.contains(mark)).toList();
-    // In 1,5;6,3 every cell would be an amount, and the names alone can tell.
+        Stream.concat(startsWithRow ? Stream.of(names) : Stream.empty(), rows.stream())
+            .flatMap(List::stream)
+            .filter(it -> it.contains(mark))
+            .toList();
+    // In 1,5;6,3 every cell would be an amount, and only the names or the decimal mark can tell.
     return !cells.isEmpty()
-        && names.stream().anyMatch(it -> !it.contains(mark))
+        && (mark.equals(options.decimal()) || names.stream().anyMatch(it -> !it.contains(mark)))
         && cells.stream().allMatch(it -> CellKind.of(it) == CellKind.AMOUNT);
+  }
+
+  /** Whether the first line is one number with a decimal comma, which this splits in two. */
+  boolean splitsOneNumber() {
+    return separator.equals(",")
+        && names.size() == 2
+        && new CsvNumbers(",", true).reads(String.join(",", names).strip());
   }
 
   /** Whether this separator makes a wider table of the rows than another makes of the heading. */
@@ -93,15 +108,16 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
   }
 
   /**
-   * Whether the first line has gaps or is prose, and stands alone or above what looks like a
-   * heading.
+   * Whether the first line has gaps, is prose or has a date or a number, and stands alone or above
+   * what looks like a heading.
    */
   boolean mayStartWithTitle() {
     long filled = names.stream().filter(it -> !it.isBlank()).count();
     List<List<String>> below = fitting();
     // A title with a comma in it has a space after that, which the rows lack.
     boolean isProse = names.stream().anyMatch(it -> it.startsWith(" ") || it.endsWith(":"));
-    if ((filled == names.size() && !isProse) || below.isEmpty()) {
+    boolean hasData = names.stream().anyMatch(it -> CellKind.of(it).isData());
+    if ((filled == names.size() && !isProse && !hasData) || below.isEmpty()) {
       return false;
     }
     var rest = new CsvSample(separator, below.getFirst(), below.subList(1, below.size()));

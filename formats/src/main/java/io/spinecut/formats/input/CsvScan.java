@@ -14,6 +14,7 @@ final class CsvScan {
   private final List<ColumnFindings> findings;
   private final boolean[] mayHoldVersions;
   private final boolean doubtsPoints;
+  private final boolean groupsByPoints;
   private final ValueBuffer scratch = new ValueBuffer();
 
   CsvScan(CsvRecords records, Reading reading, List<ColumnFindings> findings) {
@@ -23,17 +24,17 @@ final class CsvScan {
     columns = CsvColumn.all(records.names(), reading);
     mayHoldVersions = new boolean[columns.length];
     for (int at = 0; at < columns.length; at++) {
-      mayHoldVersions[at] =
-          !",".equals(options.decimal()) && ColumnNames.isOfNumbering(records.names().get(at));
+      mayHoldVersions[at] = ColumnNames.isOfNumbering(records.names().get(at));
     }
     doubtsPoints = options.decimal() == null && records.separator().startsWith(";");
+    groupsByPoints = ",".equals(options.decimal());
   }
 
   void run() throws IOException {
     var totals = new CsvTotals(records);
     long lastLine = 0;
     while (records.next()) {
-      lastLine = records.isBlank() ? lastLine : records.line();
+      lastLine = Math.max(lastLine, records.lastFilledLine());
       if (records.isRow()) {
         requireNoHeading();
         totals.addRow();
@@ -73,13 +74,15 @@ final class CsvScan {
       }
       Cell cell = read(at);
       found.add(cell);
-      if (cell == Cell.NUMBER && (doubtsPoints || mayHoldVersions[at])) {
+      if (cell == Cell.NUMBER && (doubtsPoints || groupsByPoints || mayHoldVersions[at])) {
         int start = CsvColumn.trimmedStart(chars, records.start(at), records.end(at));
         int end = CsvColumn.trimmedEnd(chars, start, records.end(at));
         if (doubtsPoints) {
           found.addDoubtfulPoint(chars, start, end);
         }
-        if (mayHoldVersions[at]) {
+        if (groupsByPoints) {
+          found.addGroupedByPoints(chars, start, end, mayHoldVersions[at]);
+        } else if (mayHoldVersions[at]) {
           found.addPossibleVersion(chars, start, end);
         }
       }

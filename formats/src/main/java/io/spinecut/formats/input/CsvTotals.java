@@ -76,9 +76,15 @@ final class CsvTotals {
           line,
           CsvRows.MALFORMED,
           ("this looks like the totals of the rows above, which would count twice. Leave it out"
-                  + " with --skip-last %d, or keep it as a row with --skip-last 0")
+                  + " with --skip-last %d, or keep it as a row with --skip-last 0. Either applies to every file")
               .formatted(lastLine - line + 1));
     }
+  }
+
+  /** Whether any cell of a line has the label of totals. */
+  static boolean isLabelled(String line, String separator) {
+    return Arrays.stream(line.replace("\"", "").split(Pattern.quote(separator), -1))
+        .anyMatch(cell -> cell.length() <= LONGEST_LABEL && LABEL.matcher(cell).matches());
   }
 
   /** Before its label, a sum may be a rank or an id, unless the two end the row. */

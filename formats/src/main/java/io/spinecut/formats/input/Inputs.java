@@ -15,10 +15,19 @@ public interface Inputs {
    *
    * @param name for messages; it may be empty if there is no other source
    * @param file has the same bytes, which spares Parquet a copy
+   * @param path whose folders may give columns, if there is no file
    */
-  record Input(String name, InputStream bytes, @Nullable Path file) {
+  record Input(String name, InputStream bytes, @Nullable Path file, String path) {
+    public Input(String name, InputStream bytes, @Nullable Path file) {
+      this(name, bytes, file, name);
+    }
+
     public Input(String name, InputStream bytes) {
       this(name, bytes, null);
+    }
+
+    Input with(InputStream others) {
+      return new Input(name, others, file, path);
     }
   }
 
@@ -41,7 +50,7 @@ public interface Inputs {
               return count;
             }
           };
-      return new Input(next.name, watched, next.file);
+      return next.with(watched);
     };
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.formats.Format;
 import io.spinecut.formats.Prolog;
+import io.spinecut.formats.SliceReport;
 import io.spinecut.formats.Splitter;
 import io.spinecut.formats.source.Block;
 import io.spinecut.formats.source.Boundary;
@@ -17,16 +18,21 @@ import io.spinecut.formats.source.Utf8;
 import io.spinecut.formats.source.ValueBuffer;
 import io.spinecut.formats.source.Wire;
 import io.spinecut.tree.RootAttributes;
+import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins sources of XML, JSON or JSON Lines under the first one's root, in UTF-8. It only skims.
+ * Joins sources of XML, JSON or JSON Lines under the first one's root, in UTF-8. It only skims what
+ * it passes on, and has a tokenizer check the tags, comments and instructions that it leaves out.
  *
  * <p>A source that doesn't end as it should is passed on as it is, followed by a byte that no
  * format allows. So it never borrows brackets from the next, and the tokenizers still find its
@@ -50,6 +56,7 @@ final class Joiner {
   private final Origins origins = new Origins();
   private @Nullable Wrapper wrapper;
   private byte[] ending = {};
+  private byte[] checkedFrame = {};
   private boolean hasItems;
   private long offset;
   private long line = 1;
@@ -113,6 +120,7 @@ final class Joiner {
     private final ValueBuffer held = new ValueBuffer();
     private final boolean isFirst = wrapper == null;
     private @Nullable Root root;
+    private byte[] head = {};
     private boolean begun;
     private boolean hasOrigin;
     private long passedBytes;
@@ -155,14 +163,15 @@ final class Joiner {
             "to be joined, a source needs " + wanted + " as its root, within its first 64 KiB");
       }
       root = found;
+      byte[] mark = missingMark();
       var own = new Wrapper(found, Wire.encode(prolog.header().dtd()::write));
       if (wrapper != null) {
         requireAlike(wrapper, own);
+        head = Arrays.copyOf(mark, mark.length + found.end());
+        System.arraycopy(held.bytes(), 0, head, mark.length, found.end());
       } else {
         wrapper = own;
-        if (!prolog.charset().equals(UTF_8) && Utf8.markLength(held.bytes(), 0) == 0) {
-          write(MARK, 0, MARK.length, text); // It overrules the declaration.
-        }
+        write(mark, 0, mark.length, text);
         noteOrigin();
         write(held.bytes(), 0, found.end() - (found.isEmptyTag() ? 2 : 0), text);
         write(found.isEmptyTag() ? ">" : "", text);
@@ -191,7 +200,7 @@ final class Joiner {
       throw SpinecutException.invalid("DIFFERENT_ROOTS", difference);
     }
 
-    private void end(SourceSlice last, ValueBuffer text) {
+    private void end(SourceSlice last, ValueBuffer text) throws IOException {
       int length = held.length();
       int end = root == null ? length : root.contentEnd(held.bytes(), length);
       SourceError fault = fault(last, end);
@@ -212,10 +221,58 @@ final class Joiner {
         String endTag = root.isEmptyTag() ? "</" + root.opener() + ">" : "";
         ending =
             (endTag + new String(held.bytes(), end, length - end, ISO_8859_1)).getBytes(ISO_8859_1);
+      } else if (root.isElement()) {
+        checkFrame(end, last);
       }
       if (hasOrigin || root.isElement() || Bytes.skipSpace(held.bytes(), 0) < end) {
         copy(end, text);
       }
+    }
+
+    /**
+     * Tokenizes the source without its root's content, which ends at this place of what is held.
+     */
+    private void checkFrame(int contentEnd, SourceSlice last) throws IOException {
+      var frame = new ByteArrayOutputStream();
+      frame.writeBytes(head);
+      frame.write(held.bytes(), contentEnd, held.length() - contentEnd);
+      byte[] bytes = frame.toByteArray();
+      if (Arrays.equals(bytes, checkedFrame)) {
+        return;
+      }
+      Splitter whole =
+          Splitter.open(new ByteArrayInputStream(bytes), format, externalDtd, SLICE_BYTES, heap);
+      for (SourceSlice slice; (slice = whole.next()) != null; ) {
+        SliceReport report =
+            whole.prolog().tokenize(slice, OutputStream.nullOutputStream(), TileLimits.DEFAULT);
+        if (report.error() instanceof SourceError error) {
+          throw refusal(
+              error.offset() < head.length ? error : afterContent(error, contentEnd, last));
+        }
+      }
+      checkedFrame = bytes;
+    }
+
+    /** Moves an error in the frame's second part to its place in the source. */
+    private SourceError afterContent(SourceError error, int contentEnd, SourceSlice last) {
+      int place = (int) Math.min(held.length(), contentEnd + error.offset() - head.length);
+      long lastLine =
+          last.from().line() + Block.count(last.bytes(), last.start(), last.end(), '\n');
+      long itsLine = lastLine - Block.count(held.bytes(), place, held.length(), '\n');
+      return new SourceError(error.code(), passedBytes + place, itsLine, error.cause());
+    }
+
+    private SpinecutException refusal(SourceError error) {
+      return prolog.charset().equals(UTF_8)
+          ? error.toException()
+          : BadLines.refusal(error.line(), error.code(), error.cause());
+    }
+
+    /** A transcoded source needs one, to overrule its declaration. */
+    private byte[] missingMark() {
+      return prolog.charset().equals(UTF_8) || Utf8.markLength(held.bytes(), 0) > 0
+          ? new byte[0]
+          : MARK;
     }
 
     /** What to say if the tokenizers find nothing wrong before the source's end. */

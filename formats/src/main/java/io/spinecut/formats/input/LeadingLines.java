@@ -6,8 +6,12 @@ import java.io.Reader;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
 
-/** A text without its last few lines. Blank lines at the very end don't count among those. */
+/**
+ * A table's text without its last few lines. Empty lines at the very end don't count among those.
+ * They have only white space, and no separator, since that makes a row of empty cells.
+ */
 final class LeadingLines extends Reader {
   private final Reader source;
   private final int dropped;
@@ -20,7 +24,13 @@ final class LeadingLines extends Reader {
 
   private int limit;
 
-  LeadingLines(Reader source, int dropped, LongConsumer heap) {
+  /** Until it is known, this is a tab if the text's start has one, and otherwise a comma. */
+  private @Nullable String separator;
+
+  private boolean hasGiven;
+
+  LeadingLines(Reader source, int dropped, @Nullable String separator, LongConsumer heap) {
+    this.separator = separator;
     this.source = source;
     this.dropped = dropped;
     this.heap = heap;
@@ -36,7 +46,21 @@ final class LeadingLines extends Reader {
     int count = Math.min(length, safe - next);
     System.arraycopy(chars, next, into, at, count);
     next += count;
+    hasGiven = true;
     return count;
+  }
+
+  /** Returns false if it may have given text that is among the last lines under this one. */
+  boolean useSeparator(String found) {
+    int assumedEnd = endOfFilledLines();
+    separator = found;
+    safe = startOfLastLines();
+    return !hasGiven || endOfFilledLines() >= assumedEnd || next < safe;
+  }
+
+  /** The lines that were left out, once the text has been read to its end. */
+  String lastLines() {
+    return new String(chars, safe, limit - safe);
   }
 
   private boolean fill() throws IOException {
@@ -52,16 +76,26 @@ final class LeadingLines extends Reader {
     }
     int count = IOUtils.read(source, chars, limit, chars.length - limit);
     limit += count;
+    if (separator == null) {
+      separator = new String(chars, 0, limit).stripTrailing().contains("\t") ? "\t" : ",";
+    }
     next = 0;
     safe = startOfLastLines();
     return count > 0;
   }
 
-  private int startOfLastLines() {
-    int at = limit - 1;
-    while (at >= 0 && Character.isWhitespace(chars[at])) {
-      at--;
+  private int endOfFilledLines() {
+    int end = limit;
+    while (end > 0
+        && Character.isWhitespace(chars[end - 1])
+        && (separator == null || chars[end - 1] != separator.charAt(0))) {
+      end--;
     }
+    return end;
+  }
+
+  private int startOfLastLines() {
+    int at = endOfFilledLines() - 1;
     for (int ends = 0; at >= 0; at--) {
       boolean endsLine = chars[at] == '\n' || (chars[at] == '\r' && chars[at + 1] != '\n');
       if (endsLine && ++ends == dropped) {

@@ -64,7 +64,7 @@ final class Partitions implements TableRows {
     String path =
         source.file() != null
             ? source.file().toAbsolutePath().normalize().toString()
-            : source.name().matches("(?s)https?://.*") ? decoded(source.name()) : source.name();
+            : source.path().matches("(?s)https?://.*") ? decoded(source.path()) : source.path();
     Map<String, String> values = new LinkedHashMap<>();
     for (Matcher folder = FOLDER.matcher(path); folder.find(); ) {
       String value = decoded(folder.group(2));

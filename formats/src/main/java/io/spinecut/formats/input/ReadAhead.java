@@ -43,8 +43,7 @@ public final class ReadAhead implements Inputs, Closeable {
         Input next = inputs.next();
         ended = next == null;
         if (next != null) {
-          started.add(
-              new Input(next.name(), new Buffered(Compression.unpack(next.bytes())), next.file()));
+          started.add(next.with(new Buffered(Compression.unpack(next.bytes()))));
         }
       }
     } catch (IOException | RuntimeException e) {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.apache.commons.io.IOUtils;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sources that can be read only once, and are compressed into a temporary file meanwhile. */
 final class RecordedInputs implements Inputs, Closeable {
-  private record Part(String name, @Nullable Path file, long length) {}
+  private record Part(Input source, long length) {}
 
   private final Inputs inputs;
   private final TemporaryCopy copy =
@@ -42,15 +41,12 @@ final class RecordedInputs implements Inputs, Closeable {
       try (InputStream rest = current.bytes()) {
         rest.transferTo(packer);
       }
-      parts.add(new Part(current.name(), current.file(), packer.resetByteCount()));
+      parts.add(new Part(current.with(InputStream.nullInputStream()), packer.resetByteCount()));
     }
     current = inputs.next();
     return current == null
         ? null
-        : new Input(
-            current.name(),
-            new TeeInputStream(CloseShieldInputStream.wrap(current.bytes()), packer),
-            current.file());
+        : current.with(new TeeInputStream(CloseShieldInputStream.wrap(current.bytes()), packer));
   }
 
   /** The same sources again, once {@link #next} has given null. */
@@ -59,7 +55,7 @@ final class RecordedInputs implements Inputs, Closeable {
     replayed = new ZstdInputStream(Channels.newInputStream(copy.channel().position(0)));
     return () -> {
       Part part = parts.poll();
-      return part == null ? null : new Input(part.name, nextBytes(part.length), part.file);
+      return part == null ? null : part.source.with(nextBytes(part.length));
     };
   }
 
