@@ -55,8 +55,14 @@ public final class StringForms {
     more[kind] =
         forms[kind] == ABSENT
             ? form
-            : StringKind.withoutLayout(forms[kind]) == loose ? loose : MIXED;
+            : isOfWords(forms[kind]) && isOfWords(form)
+                ? StringKind.earlierOther()
+                : StringKind.withoutLayout(forms[kind]) == loose ? loose : MIXED;
     return new StringForms(more);
+  }
+
+  private static boolean isOfWords(int form) {
+    return form == StringKind.OTHER.form() || form == StringKind.earlierOther();
   }
 
   public StringForms or(StringForms other) {
@@ -69,6 +75,11 @@ public final class StringForms {
 
   public boolean mayHave(StringKind kind) {
     int form = forms[kind.counted().ordinal()];
+    if (form == StringKind.earlierOther()) {
+      return kind == StringKind.OTHER
+          || kind == StringKind.DURATION
+          || kind == StringKind.TIME_OF_DAY;
+    }
     return form != ABSENT && (kind == kind.counted() || form != kind.counted().form());
   }
 

@@ -34,7 +34,10 @@ public enum StringKind {
   NUMBER,
   /** See {@link WrittenAmounts}. The variant stands for all but the values of its digits. */
   AMOUNT,
-  /** As in {@code 9:05}. The variant is the width of the hour. With AM or PM it is irregular. */
+  /**
+   * As in {@code 9:05}. The variant is the width of the hour, whether seconds follow, and whether
+   * two parts can only be minutes and seconds. With AM or PM it is irregular.
+   */
   TIME_OF_DAY,
   /** As in {@code Infinity} or {@code inf}. With a minus sign it is irregular. */
   INFINITY,
@@ -43,7 +46,11 @@ public enum StringKind {
   /** An ISO date and a time whose hour isn't padded, or that has AM or PM. */
   LOOSE_TIMESTAMP,
   /** See {@link NamedDates}. */
-  NAMED_DATE;
+  NAMED_DATE,
+  /**
+   * See {@link IsoDurations}. It shares its bits with the one before, whose variant is negative.
+   */
+  DURATION;
 
   /** No form depends on more bytes than these. */
   public static final int MOST_BYTES = Numeral.MAX_BYTES + 1;
@@ -75,6 +82,8 @@ public enum StringKind {
   private static final int FIRST_REGION = -10_000;
 
   private static final int IRREGULAR = -1;
+  private static final int WITH_SECONDS = 4;
+  private static final int PAST_ALL_HOURS = 8;
   private static final int MONTH_END = 7;
   private static final int DAY_END = 10;
   private static final int MINUTE_END = 16;
@@ -92,11 +101,29 @@ public enum StringKind {
   public static final int MAYBE_SPAN = TIMESTAMP.form(3);
 
   public static StringKind of(int form) {
-    return KINDS[form & (1 << KIND_BITS) - 1];
+    StringKind kind = KINDS[form & (1 << KIND_BITS) - 1];
+    return kind == NAMED_DATE && form >= 0 ? DURATION : kind;
   }
 
   public static boolean isIrregular(int form) {
-    return of(form) != TIMESTAMP && form >> KIND_BITS == IRREGULAR;
+    StringKind kind = of(form);
+    return kind != TIMESTAMP
+        && form >> KIND_BITS == (kind == DURATION ? IsoDurations.IRREGULAR : IRREGULAR);
+  }
+
+  /** Of a regular time of day. */
+  public static int widthOfHour(int form) {
+    return form >> KIND_BITS & WITH_SECONDS - 1;
+  }
+
+  /** Whether a regular time of day has three parts. */
+  public static boolean hasSeconds(int form) {
+    return (form >> KIND_BITS & WITH_SECONDS) != 0;
+  }
+
+  /** Whether a regular time of two parts begins with more than a day has hours. */
+  public static boolean lacksHour(int form) {
+    return (form >> KIND_BITS & PAST_ALL_HOURS) != 0;
   }
 
   /** Whether a timestamp has a space for its {@code T}. */
@@ -148,25 +175,30 @@ public enum StringKind {
   /** The kind that the census counts it under. */
   StringKind counted() {
     return switch (this) {
-      case AMOUNT, TIME_OF_DAY, INFINITY, FALSE, NAMED_DATE -> OTHER;
+      case AMOUNT, TIME_OF_DAY, INFINITY, FALSE, NAMED_DATE, DURATION -> OTHER;
       case LOOSE_TIMESTAMP -> DATE;
       default -> this;
     };
   }
 
   static boolean isPaddedTime(int form) {
-    return form == TIME_OF_DAY.form(2);
+    return form == TIME_OF_DAY.form(2) || form == TIME_OF_DAY.form(2 | WITH_SECONDS);
+  }
+
+  /** What 0.5.0 and 0.6.0 stored for words. It took in durations, and times that lack an hour. */
+  static int earlierOther() {
+    return OTHER.form(1);
   }
 
   /** The form of a kind that has no variants. */
   public int form() {
     // Up to 0.4.0, the variant 0 of these took in strings that text order misleads on.
-    return form(this == OTHER || this == DATE || this == LOCAL_DATE ? 1 : 0);
+    return form(this == OTHER ? 2 : this == DATE || this == LOCAL_DATE ? 1 : 0);
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the format.
   private int form(int variant) {
-    return variant << KIND_BITS | ordinal();
+    return variant << KIND_BITS | Math.min(ordinal(), NAMED_DATE.ordinal());
   }
 
   /** Whether a timestamp's form says that all of it have the same decimals and spelling of zone. */
@@ -222,7 +254,10 @@ public enum StringKind {
   private static int timeForm(byte[] bytes, int hour, int colon, int end) {
     int past = skipClock(bytes, colon, end);
     if (past == end) {
-      return TIME_OF_DAY.form(colon - hour);
+      boolean hasSeconds = fits(bytes, colon, end, ":dd:");
+      boolean lacksHour = !hasSeconds && colon - hour == 2 && twoDigits(bytes, hour) > 24;
+      return TIME_OF_DAY.form(
+          colon - hour | (hasSeconds ? WITH_SECONDS : 0) | (lacksHour ? PAST_ALL_HOURS : 0));
     }
     return isHalfOfDay(bytes, past, end) ? TIME_OF_DAY.form(IRREGULAR) : OTHER.form();
   }
@@ -312,7 +347,16 @@ public enum StringKind {
     if (NamedDates.isOne(text)) {
       return NAMED_DATE.form(IRREGULAR);
     }
+    if (IsoDurations.isOne(text)) {
+      return DURATION.form(IsoDurations.shape(text));
+    }
     return IetfDates.isOne(text) ? IETF_DATE.form(IRREGULAR) : OTHER.form();
+  }
+
+  /** Whether people write it for a missing value. A table stores it as null among numbers. */
+  public static boolean isMissingWord(String word) {
+    // The kind also has what may be a network address.
+    return of(formOf(Slice.of(word))) == PLACEHOLDER && !Character.isDigit(word.charAt(0));
   }
 
   /** Whether a text of over 7 bytes, whose first comes after the digits, is sure to be a word. */
@@ -320,6 +364,7 @@ public enum StringKind {
     return !IetfDates.mayHaveLength(length)
         && !NamedDates.mayBe(first, length)
         && !WrittenAmounts.mayBe(first, length)
+        && !IsoDurations.mayBe(first, length)
         && (first != 'I' || length != "Infinity".length());
   }
 

@@ -13,6 +13,10 @@ import java.time.format.DateTimeFormatter;
  * decimals beyond the instant's own. Whatever carries numbers thus carries dates, and stamps are in
  * the order of their instants. UTC has the code 0, so that its stamps are plain instants.
  *
+ * <p>A time that was moved to a named zone has a code of its own, since its day is one day also
+ * when the offset changes in it. Such a <i>local day</i> has no zone. Its code keeps the offset
+ * only for {@link #atMidnight}.
+ *
  * @param instant seconds since 1970 began in UTC
  * @param offset minutes east of UTC
  */
@@ -28,12 +32,19 @@ public record ZonedDate(BigDecimal instant, int offset, boolean hasZone) {
   /** Added to an offset, it gives a code above the other two. */
   private static final int OFFSET_BIAS = 2_000;
 
+  /** Added to an offset's code, it gives that of a named zone, and added again, of a local day. */
+  private static final int NAMED = 2_400;
+
+  /** The codes of named zones begin here. No offset has 1,200 minutes. */
+  private static final int FIRST_NAMED = OFFSET_BIAS + NAMED / 2;
+
+  private static final int FIRST_LOCAL_DAY = FIRST_NAMED + NAMED;
+
   private static final BigDecimal DAY = BigDecimal.valueOf(86_400);
 
   public static ZonedDate ofStamp(BigDecimal stamp, int places) {
-    BigDecimal instant = instantOf(stamp, places);
-    int code = stamp.subtract(instant).movePointRight(places + ZONE_PLACES).intValue();
-    return new ZonedDate(instant, (int) offsetOf(code), code != NO_ZONE);
+    int code = codeOf(stamp, places);
+    return new ZonedDate(instantOf(stamp, places), (int) offsetOf(code), hasZone(code));
   }
 
   public static BigDecimal instantOf(BigDecimal stamp, int places) {
@@ -48,7 +59,48 @@ public record ZonedDate(BigDecimal instant, int offset, boolean hasZone) {
 
   /** The minutes east of UTC that a code stands for. */
   public static long offsetOf(long code) {
-    return code > NO_ZONE ? code - OFFSET_BIAS : 0;
+    return code <= NO_ZONE || code >= FIRST_LOCAL_DAY
+        ? 0
+        : code - OFFSET_BIAS - (code >= FIRST_NAMED ? NAMED : 0);
+  }
+
+  public static boolean hasZone(long code) {
+    return code != NO_ZONE && code < FIRST_LOCAL_DAY;
+  }
+
+  /** The code of a named zone while it has an offset. */
+  public static int namedCode(int offset) {
+    return offset + OFFSET_BIAS + NAMED;
+  }
+
+  /** The code of a time's day. */
+  public static long codeOfDay(long code) {
+    return code >= FIRST_NAMED ? code + NAMED : code;
+  }
+
+  /** The code of a day's first moment. */
+  public static long codeOfMidnight(long code) {
+    return code >= FIRST_LOCAL_DAY ? code - NAMED : code;
+  }
+
+  /** The stamp of a time's day. */
+  public static BigDecimal dayOf(BigDecimal stamp) {
+    BigDecimal day = ofStamp(stamp, TIME_PLACES).local().divide(DAY, 0, RoundingMode.FLOOR);
+    return stamp(day.multiply(DAY), codeOfDay(codeOf(stamp, TIME_PLACES)), 0);
+  }
+
+  /** The stamp of a day's first moment. */
+  public static BigDecimal atMidnight(BigDecimal stamp) {
+    return stamp(ofStamp(stamp, 0).local(), codeOfMidnight(codeOf(stamp, 0)), TIME_PLACES);
+  }
+
+  private static int codeOf(BigDecimal stamp, int places) {
+    return stamp.subtract(instantOf(stamp, places)).movePointRight(places + ZONE_PLACES).intValue();
+  }
+
+  private static BigDecimal stamp(BigDecimal local, long code, int places) {
+    BigDecimal instant = local.subtract(BigDecimal.valueOf(60 * offsetOf(code)));
+    return code == 0 ? instant : instant.add(BigDecimal.valueOf(code, places + ZONE_PLACES));
   }
 
   public BigDecimal stamp(int places) {
@@ -59,12 +111,6 @@ public record ZonedDate(BigDecimal instant, int offset, boolean hasZone) {
   /** The seconds since 1970 on the zone's own clocks. */
   public BigDecimal local() {
     return offset == 0 ? instant : instant.add(BigDecimal.valueOf(60L * offset));
-  }
-
-  /** The start of the same day in the same zone. */
-  public ZonedDate midnight() {
-    BigDecimal day = local().divide(DAY, 0, RoundingMode.FLOOR).multiply(DAY);
-    return new ZonedDate(day.subtract(BigDecimal.valueOf(60L * offset)), offset, hasZone);
   }
 
   /** What a clock shows at so many seconds since 1970. */

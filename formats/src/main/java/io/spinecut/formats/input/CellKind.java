@@ -41,7 +41,7 @@ enum CellKind {
           LOOSE_TIMESTAMP,
           TIME_OF_DAY ->
           TIME;
-      case OTHER, FALSE -> ofWord(text);
+      case OTHER, FALSE, DURATION -> ofWord(text);
     };
   }
 

@@ -73,7 +73,7 @@ public final class ArrayUses {
    * @param arrays the names of the members whose items they may be
    * @param itemSteps the places of the steps named _ that lead from those members to them
    * @param trail the same number for paths that are written alike, but for a last step to items
-   * @param level how many steps to items the path ends in, or {@link #ANY_LEVEL}
+   * @param level how many steps to items or to any child the path ends in, or {@link #ANY_LEVEL}
    */
   private record Origin(
       Set<String> members,
@@ -101,7 +101,12 @@ public final class ArrayUses {
 
     /** The names of those that a named step from them would pass over, if they were arrays. */
     Set<String> passedOver() {
-      return level > 0 && members.equals(Set.of(ITEM)) ? members : without(named(this), arrays);
+      return level > 0 && named(this).isEmpty() ? Set.of(ITEM) : without(named(this), arrays);
+    }
+
+    /** Their names, where a wildcard stands for items. */
+    Set<String> asParents() {
+      return level > 0 && members.isEmpty() ? Set.of(ITEM) : members;
     }
   }
 
@@ -384,11 +389,11 @@ public final class ArrayUses {
             : isChild && members.isEmpty()
                 ? new Origin(
                     names,
-                    from.members,
+                    from.asParents(),
                     names.isEmpty() ? Set.of() : Set.of(step.position()),
                     extent,
                     items(from, step),
-                    from.level == ANY_LEVEL ? ANY_LEVEL : names.isEmpty() ? 0 : from.level + 1)
+                    from.level == ANY_LEVEL ? ANY_LEVEL : from.level + 1)
                 : new Origin(
                     names,
                     Set.of(),

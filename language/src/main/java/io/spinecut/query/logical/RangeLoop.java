@@ -33,6 +33,10 @@ public record RangeLoop(
   public static final Set<String> AGGREGATES =
       Set.of("sum", "count", "avg", "min", "max", "exists", "empty");
 
+  /** Those in words, for a refusal. */
+  public static final String USES =
+      "count, sum, avg, exists, empty, min and max of numbers, dates or durations, [1] and [last()]";
+
   // No variable that a query can write has a space in its name.
   private static final String ITEM = "item in range";
   private static final String COUNTER = "position in range";
@@ -198,6 +202,30 @@ public record RangeLoop(
   /** The same for the bounds. */
   public Set<String> usedByBounds() {
     return FreeVariables.of(new Expr.Sequence(0, bounds.stream().map(Bound::limit).toList()));
+  }
+
+  /** With its positions counted among each of some nodes' children. */
+  public RangeLoop among(Expr parents) {
+    return new RangeLoop(sequence, parents, key, bounds, item, counter, body, gives);
+  }
+
+  /** Whether {@code min} and {@code max} of the body are sure to be no strings or Booleans. */
+  public boolean givesNoText() {
+    return givesNoText(body, item);
+  }
+
+  private static boolean givesNoText(Expr expr, String item) {
+    return switch (expr) {
+      case Expr.Step _ -> true;
+      case Expr.Variable(_, String name) -> name.equals(item);
+      case Expr.Filter filter -> givesNoText(filter.base(), item);
+      case Expr.Path path -> givesNoText(path.right(), item);
+      case Expr.SimpleMap map -> givesNoText(map.right(), item);
+      case Expr.Flwor flwor -> givesNoText(flwor.result(), item);
+      case Expr.Call(_, String name, _) ->
+          givesValues(expr) && !name.matches("string|data|min|max|xs:string|xs:boolean");
+      default -> givesValues(expr) && !(expr instanceof Expr.Parameter);
+    };
   }
 
   public RangeLoop mapped(Expr other) {

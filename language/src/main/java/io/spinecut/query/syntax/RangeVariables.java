@@ -150,6 +150,7 @@ final class RangeVariables {
               && value instanceof Expr.Filter range
               && loop.sequence().equals(range.base())
               && loop.gives() != RangeLoop.Yield.OF_SHARED_NODES
+              && (loop.givesNoText() || !function.matches("min|max"))
               && loop.usedByBody().isEmpty()
               && !Exprs.usesContextItem(loop.body())
           ? new Expr.Call(at, function, List.of(items))

@@ -10,10 +10,10 @@ import io.spinecut.query.lower.function.Library;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.PositionRange;
-import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Atom.Truth;
 import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Durations;
 import io.spinecut.query.lower.value.ItemRanges;
 import io.spinecut.query.lower.value.ItemRanges.Share;
 import io.spinecut.query.lower.value.Ordinal;
@@ -52,6 +52,16 @@ final class RangeAggregates {
 
   /** The value of a call, given its translation as any other. */
   static Value call(Translator translator, Context context, Expr.Call call, Supplier<Value> usual) {
+    if (call.name().equals("subsequence")) {
+      return context
+          .compilation()
+          .orElse(
+              usual,
+              () -> {
+                refuseListing(context, call);
+                return null;
+              });
+    }
     if (call.arguments().size() != 1) {
       return usual.get();
     }
@@ -70,6 +80,21 @@ final class RangeAggregates {
     return PositionRange.of(filter.predicate()) instanceof PositionRange one && one.isSingle()
         ? translate(translator, context, filter.base(), it -> it.pick(one), usual)
         : usual.get();
+  }
+
+  /**
+   * The same for a path whose last step has a range of values and then a position. Null unless it
+   * has that form, and all of its items have one parent.
+   */
+  static @Nullable Value step(Translator translator, Context context, Expr.Path path) {
+    return Exprs.withoutLastPredicate(path) instanceof Exprs.Filtered(Expr items, Expr test)
+            && PositionRange.of(test) instanceof PositionRange one
+            && one.isSingle()
+            && path.right() instanceof Expr.Step step
+            && step.axis() == Axis.CHILD
+            && RangeLoop.byValue(items) instanceof RangeLoop loop
+        ? new RangeAggregates(translator, context, loop.among(path.left())).pick(one)
+        : null;
   }
 
   private static Value translate(
@@ -96,9 +121,9 @@ final class RangeAggregates {
   static void refuseListing(Context context, Expr expr) {
     if (RangeLoop.of(expr) instanceof RangeLoop loop && moves(context, loop)) {
       throw Refusal.join(
-          "the items of ranges that may overlap can't be listed in linear time. A moving range takes"
-              + " count, sum, avg, exists, empty, min and max of numbers or dates, [1] and [last()],"
-              + " of what each item gives by itself. A tumbling window takes any use");
+          "the items of ranges that may overlap can't be listed in linear time. A moving range takes "
+              + RangeLoop.USES
+              + ", of what each item gives by itself. A tumbling window takes any use");
     }
   }
 
@@ -155,7 +180,7 @@ final class RangeAggregates {
               Value value =
                   translator.translate(rows, new Expr.Call(at, own, List.of(loop.body())));
               yield Singles.single(rows, value).here() instanceof Numeric number
-                      && (number.unit() == Atom.Unit.NUMBER || !counts)
+                      && !(counts && number.unit().isDate())
                   ? ofNumbers(function, ranges, rows, number)
                   : Sequences.exists(rows, value).isNone() ? NOTHING : null;
             }
@@ -185,6 +210,9 @@ final class RangeAggregates {
             .where(nan.not());
     if (function.equals("avg")) {
       total = Amounts.of(Arithmetic.divide(total.operator(), totals.getLast().orZero().operator()));
+      if (own.unit().isDuration()) {
+        return Durations.rounded(total, own.unit());
+      }
     }
     return new Numeric(total, nan, own.unit());
   }

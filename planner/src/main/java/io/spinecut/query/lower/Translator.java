@@ -10,6 +10,7 @@ import io.spinecut.query.logical.LiteralSet;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.fold.Folds;
+import io.spinecut.query.lower.function.EditDistance;
 import io.spinecut.query.lower.function.Library;
 import io.spinecut.query.lower.function.NumberFunctions;
 import io.spinecut.query.lower.path.Amounts;
@@ -81,7 +82,13 @@ final class Translator implements Translation {
   private Value path(Context context, Expr.Path path, Use use) {
     return context
         .compilation()
-        .orElse(() -> paths.path(context, path, use), () -> indexing.child(context, path));
+        .orElse(() -> paths.path(context, path, use), () -> pathOutside(context, path));
+  }
+
+  private @Nullable Value pathOutside(Context context, Expr.Path path) {
+    return RangeAggregates.step(this, context, path) instanceof Value item
+        ? item
+        : indexing.child(context, path);
   }
 
   /** Variables can double a value at each step, and everything that takes one walks all of it. */
@@ -426,7 +433,9 @@ final class Translator implements Translation {
       if (call.name().equals("head")) {
         Defaults.check(context, call.arguments().getFirst(), given.getFirst());
       }
-      Value result = body.call(context, given);
+      Value result =
+          (call.name().equals(EditDistance.NAME) ? EditDistance.of(call) : body)
+              .call(context, given);
       if (call.name().equals("count")) {
         indexing.noteCount(context, given.getFirst(), result);
       }

@@ -356,6 +356,9 @@ public final class Evaluator {
       peaks.noteGathered(arguments.getFirst(), name.equals("string-join"));
     }
     List<Object> result = new Functions(arguments, scope).call(name);
+    if (name.equals("edit-distance") && Likeness.lacksAText(call.arguments(), arguments)) {
+      return List.of();
+    }
     if (name.equals("tokenize")) {
       return result.stream().map(strings::word).toList();
     }

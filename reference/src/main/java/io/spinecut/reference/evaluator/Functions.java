@@ -51,12 +51,20 @@ final class Functions {
   }
 
   /** The moment in the zone that the fifth argument names, if there is one. */
-  private Optional<Moment> placed(Object given, Moment moment) {
-    return arguments.size() < 5
-            || arguments.getLast().isEmpty()
-            || (given instanceof Moment day && !day.hasTime())
+  private Optional<Moment> placed(Moment moment) {
+    return arguments.size() < 5 || arguments.getLast().isEmpty()
         ? Optional.of(moment)
-        : new Moment(moment.local(), moment.zone(), true).inZone(text(4));
+        : moment.withTime().inZone(text(4));
+  }
+
+  private static Optional<Moment> toAdjust(Object atom, boolean hasTime) {
+    if (!(atom instanceof Moment given)) {
+      return Moment.cast(atom, hasTime);
+    }
+    if (given.hasTime() && !hasTime) {
+      throw Values.typeError("a date has no time of day");
+    }
+    return Optional.of(hasTime ? given.withTime() : given.asWritten());
   }
 
   private Optional<Moment> adjusted(Moment moment) {
@@ -103,9 +111,7 @@ final class Functions {
               Moment.of(atom).map(it -> BigDecimal.valueOf(it.local().getDayOfWeek().getValue())));
       case "format-date", "format-dateTime" ->
           dated(atom ->
-              pictured(atom, name)
-                  .flatMap(it -> placed(atom, it))
-                  .map(moment -> moment.format(text(1))));
+              pictured(atom, name).flatMap(this::placed).map(moment -> moment.format(text(1))));
       case "xs:dayTimeDuration", "xs:yearMonthDuration" ->
           dated(atom -> Period.cast(atom, name.contains("Month")));
       case "years-from-duration",
@@ -116,7 +122,7 @@ final class Functions {
           "seconds-from-duration" ->
           cast(atom -> ((Period) atom).part(name));
       case "adjust-date-to-timezone", "adjust-dateTime-to-timezone" ->
-          dated(atom -> Moment.cast(atom, name.contains("dateTime")).flatMap(this::adjusted));
+          dated(atom -> toAdjust(atom, name.contains("dateTime")).flatMap(this::adjusted));
       case "timezone-from-date", "timezone-from-dateTime" ->
           dated(atom ->
               Moment.of(atom)

@@ -1,6 +1,7 @@
 package io.spinecut.reference.evaluator;
 
 import io.spinecut.query.logical.Axis;
+import io.spinecut.query.logical.Expr;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import java.math.BigDecimal;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** {@code deep-equal} and {@code edit-distance}, from their definitions. */
 final class Likeness {
@@ -81,6 +83,14 @@ final class Likeness {
         .filter(uri -> !uri.isEmpty())
         .map(uri -> "{" + uri + "}" + name.substring(colon + 1))
         .orElse(name);
+  }
+
+  /** Whether an argument is empty, null or blank, and not a literal. */
+  static boolean lacksAText(List<Expr> written, List<List<Object>> arguments) {
+    return IntStream.range(0, written.size())
+        .filter(at -> !(written.get(at) instanceof Expr.StringLiteral))
+        .mapToObj(at -> Values.atom(arguments.get(at)).map(Functions::scalarText).orElse(""))
+        .anyMatch(text -> Values.trim(text).isEmpty());
   }
 
   static int editDistance(List<String> from, List<String> to) {

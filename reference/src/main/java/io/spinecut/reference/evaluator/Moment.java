@@ -18,14 +18,26 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A date, or a date and time, as it was written. With no time zone it counts as UTC. */
-record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
-  /** By instant. Of equal ones UTC is first, then no zone, then the others from west to east. */
+/**
+ * A date, or a date and time, as it was written. With no time zone it counts as UTC.
+ *
+ * @param isNamed whether a named zone gave the offset. A day then has it only for its first moment
+ */
+record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime, boolean isNamed) {
+  Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
+    this(local, zone, hasTime, false);
+  }
+
+  /**
+   * By instant. Of equal ones UTC is first, then no zone, then offsets and then named zones, from
+   * west to east.
+   */
   private static final Comparator<Moment> ORDER_AS_SHOWN =
       Comparator.comparing(Moment::start)
-          .thenComparing(moment -> !ZoneOffset.UTC.equals(moment.zone))
+          .thenComparing(Moment::isNamed)
+          .thenComparing(moment -> moment.isNamed || !ZoneOffset.UTC.equals(moment.zone))
           .thenComparing(moment -> moment.zone != null)
-          .thenComparing(Moment::local);
+          .thenComparing(moment -> moment.zone == null ? 0 : moment.zone.getTotalSeconds());
 
   private static final Pattern PARTS =
       Pattern.compile(
@@ -40,7 +52,11 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
       throw malformed(atom);
     }
     return found.map(it ->
-        new Moment(hasTime ? it.local : it.local.truncatedTo(ChronoUnit.DAYS), it.zone, hasTime));
+        new Moment(
+            hasTime ? it.local : it.local.truncatedTo(ChronoUnit.DAYS),
+            it.zone,
+            hasTime,
+            it.isNamed));
   }
 
   /** A date, or a text that spells one with or without a time. */
@@ -94,7 +110,22 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
   }
 
   Instant start() {
+    return asWritten().firstMoment();
+  }
+
+  private Instant firstMoment() {
     return local.toInstant(Objects.requireNonNullElse(zone, ZoneOffset.UTC));
+  }
+
+  /** A day in a named zone is the local day, which has no zone. */
+  Moment asWritten() {
+    return isNamed && !hasTime ? new Moment(local, null, false) : this;
+  }
+
+  /** A date's first moment, as it is written. */
+  Moment withTime() {
+    Moment written = asWritten();
+    return new Moment(local, written.zone, true, written.isNamed);
   }
 
   /** The value of a function such as {@code year-from-date}, or of {@code to-unix-time}. */
@@ -107,7 +138,7 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
       case "hours" -> BigDecimal.valueOf(local.getHour());
       case "minutes" -> BigDecimal.valueOf(local.getMinute());
       case "seconds" -> BigDecimal.valueOf(local.getSecond()).add(fraction);
-      default -> BigDecimal.valueOf(start().getEpochSecond()).add(fraction);
+      default -> BigDecimal.valueOf(firstMoment().getEpochSecond()).add(fraction);
     };
   }
 
@@ -122,20 +153,20 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
             : local
                 .plusSeconds(amount.longValue())
                 .plusNanos(amount.remainder(BigDecimal.ONE).movePointRight(9).longValueExact());
-    return at(later, zone);
+    return at(later, zone, isNamed);
   }
 
   /** For a zone that is a duration, a name or null for none. Nothing, if the name is empty. */
   Optional<Moment> inZone(@Nullable Object target) {
     if (target == null) {
-      return Optional.of(at(local, null));
+      return Optional.of(at(local, null, false));
     }
     if (target instanceof Period period) {
       if (period.amount().abs().compareTo(BigDecimal.valueOf(14 * 3600)) > 0
           || period.part("seconds-from-duration").signum() != 0) {
         throw SpinecutException.invalid("BAD_TIME_ZONE", period + " is no offset");
       }
-      return Optional.of(at(ZoneOffset.ofTotalSeconds(period.amount().intValueExact())));
+      return Optional.of(at(ZoneOffset.ofTotalSeconds(period.amount().intValueExact()), false));
     }
     String name = Functions.scalarText(target);
     if (name.isEmpty()) {
@@ -146,18 +177,18 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
     }
     ZoneRules rules = ZoneId.of(name).getRules();
     ZoneOffset exact = zone == null ? rules.getOffset(local) : rules.getOffset(start());
-    return Optional.of(at(ZoneOffset.ofTotalSeconds(exact.getTotalSeconds() / 60 * 60)));
+    return Optional.of(at(ZoneOffset.ofTotalSeconds(exact.getTotalSeconds() / 60 * 60), true));
   }
 
-  private Moment at(ZoneOffset offset) {
-    return at(zone == null ? local : LocalDateTime.ofInstant(start(), offset), offset);
+  private Moment at(ZoneOffset offset, boolean named) {
+    return at(zone == null ? local : LocalDateTime.ofInstant(start(), offset), offset, named);
   }
 
-  private Moment at(LocalDateTime clock, @Nullable ZoneOffset offset) {
+  private Moment at(LocalDateTime clock, @Nullable ZoneOffset offset, boolean named) {
     if (clock.getYear() < 0 || clock.getYear() > 9999) {
       throw outOfRange();
     }
-    return new Moment(hasTime ? clock : clock.truncatedTo(ChronoUnit.DAYS), offset, hasTime);
+    return new Moment(hasTime ? clock : clock.truncatedTo(ChronoUnit.DAYS), offset, hasTime, named);
   }
 
   private static SpinecutException outOfRange() {
@@ -197,6 +228,6 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
         hasTime
             ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(local)
             : local.toLocalDate().toString();
-    return text + Objects.toString(zone, "");
+    return text + Objects.toString(asWritten().zone, "");
   }
 }

@@ -129,6 +129,7 @@ final class StringRule {
     final Side equatedRight = new Side();
     final List<Untyped> keys = new ArrayList<>();
     final List<Untyped> besideTruths = new ArrayList<>();
+    final List<Untyped> besideMissingWords = new ArrayList<>();
     boolean sorts;
   }
 
@@ -205,10 +206,24 @@ final class StringRule {
           right.stream().anyMatch(Boolean.class::isInstance) ? nodes(left) : List.of());
       use.besideTruths.addAll(
           left.stream().anyMatch(Boolean.class::isInstance) ? nodes(right) : List.of());
+      use.besideMissingWords.addAll(hasMissingWord(right) ? nodes(left) : List.of());
+      use.besideMissingWords.addAll(hasMissingWord(left) ? nodes(right) : List.of());
       use.equatedLeft.add(left.stream().filter(it -> !askingForText.contains(it)).toList(), words);
       use.equatedRight.add(
           right.stream().filter(it -> !askingForText.contains(it)).toList(), words);
     }
+  }
+
+  private boolean hasMissingWord(List<Object> atoms) {
+    return atoms.stream()
+        .anyMatch(it -> literals.contains(it) && PLACEHOLDER.matcher((String) it).matches());
+  }
+
+  private static boolean areTypedOrNull(List<Untyped> values) {
+    Set<JsonType> types = values.stream().map(Untyped::type).collect(Collectors.toSet());
+    return types.contains(JsonType.NULL)
+        && !Collections.disjoint(types, List.of(JsonType.NUMBER, JsonType.BOOLEAN))
+        && Collections.disjoint(types, List.of(JsonType.STRING, JsonType.NONE));
   }
 
   private void noteLiterals(Use use, List<Object> atoms, List<Object> others) {
@@ -324,6 +339,7 @@ final class StringRule {
           || (use.sorts && !texts(use.keys, JsonType.NUMBER).isEmpty() && belongAmongNumbers(keys))
           || (texts(use.besideTruths, JsonType.STRING).stream().anyMatch(Comparison::spellsTruth)
               && texts(use.besideTruths, JsonType.BOOLEAN).isEmpty())
+          || areTypedOrNull(use.besideMissingWords)
           || use.equatedLeft.misleadsBeside(use.equatedRight)
           || use.equatedRight.misleadsBeside(use.equatedLeft)
           || misleadsEitherWay(texts(use.left, JsonType.STRING), texts(use.right, JsonType.STRING))
@@ -364,6 +380,7 @@ final class StringRule {
               || isLocal(literal)
               || isAmount(literal)
               || isTime(literal)
+              || isDuration(literal)
               || hasNamedMonth(literal))
           && misleads(strings, Set.of(literal));
     }
@@ -441,6 +458,9 @@ final class StringRule {
                     others,
                     StringRule::isTime,
                     it -> it.matches("(?i).*m") ? "" : "hour of " + it.indexOf(':')))
+            || (values.stream().allMatch(StringRule::isTime) && someLackTheirHour(values, others))
+            || (values.stream().allMatch(StringRule::isDuration)
+                && differ(values, others, StringRule::isDuration, StringRule::shapeOfDuration))
             || (values.stream().allMatch(StringRule::isSigned)
                 && differ(
                     values, others, StringRule::isSigned, it -> digits(it.split("(?<=.)-")[0]))));
@@ -512,6 +532,36 @@ final class StringRule {
 
   private static boolean isTime(String text) {
     return text.matches("\\d\\d?:\\d\\d[0-9:.]*( ?(?i:[ap]m))?");
+  }
+
+  private static boolean someLackTheirHour(Set<String> times, Set<String> others) {
+    List<String> all =
+        Stream.concat(times.stream(), others.stream()).filter(StringRule::isTime).toList();
+    return others.stream().anyMatch(StringRule::isTime)
+        && all.stream().anyMatch(it -> it.matches("(2[5-9]|[3-9]\\d):\\d\\d(?!:).*"))
+        && all.stream().anyMatch(it -> it.matches("\\d+:\\d\\d:.*"));
+  }
+
+  private static boolean isDuration(String text) {
+    return text.length() <= 40
+        && text.matches(
+            "-?P(?!$)(\\d+Y)?(\\d+M)?(\\d+W)?(\\d+D)?(T(?!$)(\\d+H)?(\\d+M)?(\\d+(\\.\\d+)?S)?)?");
+  }
+
+  /**
+   * Empty if it is negative, or if a part has too many digits or would carry into an earlier one.
+   */
+  private static String shapeOfDuration(String duration) {
+    Map<String, Integer> limits = Map.of("M", 12, "W", 5, "D", 31, "TH", 24, "TM", 60, "TS", 60);
+    Matcher part = Pattern.compile("(\\d+)[.\\d]*([A-Z])").matcher(duration);
+    for (boolean isFirst = true; part.find(); isFirst = false) {
+      String unit = (duration.lastIndexOf('T', part.start()) < 0 ? "" : "T") + part.group(2);
+      if (part.group(1).length() > 7
+          || (!isFirst && Integer.parseInt(part.group(1)) >= limits.getOrDefault(unit, 0))) {
+        return "";
+      }
+    }
+    return duration.startsWith("-") ? "" : duration.replaceAll("\\d", "0");
   }
 
   private static boolean isLoose(String text) {

@@ -36,7 +36,11 @@ public final class Sightings {
   private final List<Sighting> kept = new ArrayList<>();
 
   private static int mostForms(StringKind kind) {
-    return kind == StringKind.TIMESTAMP ? 3 : 2;
+    return switch (kind) {
+      case TIMESTAMP -> 3;
+      case TIME_OF_DAY -> 6; // All that it has.
+      default -> 2;
+    };
   }
 
   public void add(Sighting next) {

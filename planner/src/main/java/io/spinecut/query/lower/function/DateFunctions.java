@@ -53,7 +53,7 @@ final class DateFunctions {
     library.addOfAtoms(
         "format-dateTime", 2, 5, (context, both) -> format(context, both, Unit.DATE_TIME));
     add(library, "seconds-from-dateTime", DateFunctions::secondsOfMinute);
-    add(library, "to-unix-time", (context, atom) -> Numeric.of(Dates.instant(context, atom)));
+    add(library, "to-unix-time", (context, atom) -> Numeric.of(Dates.unixTime(context, atom)));
     add(library, "from-unix-time", DateFunctions::fromUnixTime);
     DateArithmetic.register(library);
     TimeZones.register(library);
@@ -141,7 +141,7 @@ final class DateFunctions {
     return Atom.Textual.of(Text.of(printed)).where(steps.valid());
   }
 
-  /** The date in the zone that the last of five arguments names. A day is the same everywhere. */
+  /** The date in the zone that the last of five arguments names. */
   private static Atom inPlace(Context context, Atom date, List<Atom> arguments) {
     if (arguments.size() != 5) {
       throw new Refusal(
@@ -153,9 +153,9 @@ final class DateFunctions {
           "the language of a date is () or 'en', and its calendar () or 'ISO'");
     }
     Atom place = arguments.getLast();
-    return place.equals(Atoms.ABSENT) || (date instanceof Numeric day && day.unit() == Unit.DATE)
+    return place.equals(Atoms.ABSENT)
         ? date
-        : TimeZones.toNamed(context, Dates.moment(context, date), place);
+        : TimeZones.toNamed(context, Dates.momentAsWritten(context, date), place);
   }
 
   private static boolean isAbsentOr(Atom atom, String pattern) {

@@ -109,8 +109,9 @@ final class DeepEquality {
           case Numeric other -> Text.of(other.unit().name());
           default -> typeOf(Coercions.scalar(rows, (Textual) atom));
         };
-    return ofParts(rows, type, Text.of(""), Atoms.text(Dates.comparable(atom)))
-        .where(atom.present());
+    // A date would print only the day of UTC on which it begins.
+    Atom value = Dates.isDate(atom) ? Numeric.of(Dates.instant(rows, atom)) : atom;
+    return ofParts(rows, type, Text.of(""), Atoms.text(value)).where(atom.present());
   }
 
   private static Text typeOf(Textual value) {

@@ -1,25 +1,46 @@
 package io.spinecut.query.lower.function;
 
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.logical.Expr;
 import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Text;
+import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Levenshtein's distance between two strings, in code points. */
-final class EditDistance {
+/** Levenshtein's distance between two strings, in code points. A missing one has none. */
+public final class EditDistance {
+  public static final String NAME = "edit-distance";
+
   /** The work is the product of the lengths, which this keeps linear in the document. */
   static final int MOST_CHARACTERS = 1_000;
 
   private EditDistance() {}
 
-  static Atom of(Context context, List<Atom> both) {
+  static Value of(Context context, List<Value> both) {
+    return besideLiterals(List.of(false, false)).call(context, both);
+  }
+
+  /** A null or a blank would be close to every short word. But a literal is meant as it stands. */
+  public static Library.Body of(Expr.Call call) {
+    return besideLiterals(
+        call.arguments().stream()
+            .map(it -> it instanceof Expr.StringLiteral || it instanceof Expr.Parameter)
+            .toList());
+  }
+
+  private static Library.Body besideLiterals(List<Boolean> areWritten) {
+    return Library.ofAtoms(2, (rows, both) -> of(rows, both, areWritten));
+  }
+
+  private static Atom of(Context context, List<Atom> both, List<Boolean> areWritten) {
     List<Text> texts = both.stream().map(Atoms::text).toList();
     for (Text text : texts) {
       context.check(
@@ -34,7 +55,13 @@ final class EditDistance {
             context.candidates(texts.stream().allMatch(Text::isConstant)).operator(),
             texts.stream().map(it -> it.whole(context)).toList(),
             row -> between(row.text(0), row.text(1)));
-    return Atom.Numeric.of(Amounts.of(distances));
+    Mask given = Mask.ALL;
+    for (int at = 0; at < both.size(); at++) {
+      given =
+          given.and(
+              areWritten.get(at) ? both.get(at).present() : texts.get(at).blank(context).not());
+    }
+    return Atom.Numeric.of(Amounts.of(distances).where(given));
   }
 
   private static @Nullable BigDecimal between(String one, String other) {

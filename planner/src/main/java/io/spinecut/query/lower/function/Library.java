@@ -199,7 +199,7 @@ public final class Library {
     add(name, fewest, most, ofAtoms(texts, body));
   }
 
-  private static Body ofAtoms(int texts, BiFunction<Context, List<Atom>, Atom> body) {
+  static Body ofAtoms(int texts, BiFunction<Context, List<Atom>, Atom> body) {
     return (context, arguments) -> {
       List<Value> given = arguments.isEmpty() ? List.of(context.contextItem()) : arguments;
       List<Atom> first =

@@ -99,7 +99,7 @@ final class SequenceFunctions {
           if (atom instanceof Textual text && text.untyped()) {
             String advice =
                 datesToo
-                    ? ", unless xs:date, xs:dateTime, parse-ietf-date or string converts it"
+                    ? ", unless xs:date, xs:dateTime, xs:dayTimeDuration, parse-ietf-date or string converts it"
                     : "";
             return Coercions.operand(inner, text, advice);
           }

@@ -67,7 +67,7 @@ final class StringFunctions {
     library.addMeasure(
         "matches", 2, 3, (context, atoms) -> Truth.of(Regexes.matches(context, texts(atoms))));
     add(library, "replace", 3, 4, Regexes::replace);
-    library.addOfAtoms("edit-distance", 2, 2, EditDistance::of);
+    library.add(EditDistance.NAME, 2, 2, EditDistance::of);
     library.add("tokenize", 1, 3, Regexes::tokenize);
   }
 

@@ -82,8 +82,15 @@ public final class TimeZones {
   }
 
   private static Atom adjust(Context context, List<Atom> arguments, Unit unit) {
-    Numeric given = Dates.cast(context, arguments.getFirst(), unit);
-    Numeric time = Dates.cast(context, given, Unit.DATE_TIME);
+    Atom given = arguments.getFirst();
+    if (unit == Unit.DATE && given instanceof Numeric date && date.unit() == Unit.DATE_TIME) {
+      throw Refusal.type(
+          "adjust-date-to-timezone takes a date, and this has a time of day: for its day in a zone,"
+              + " write xs:date(adjust-dateTime-to-timezone(t, 'Europe/Paris'))");
+    }
+    Numeric time =
+        Dates.momentAsWritten(
+            context, Dates.isDate(given) ? given : Dates.cast(context, given, unit));
     Atom zone = arguments.size() == 1 ? Durations.of(Amounts.ZERO, Unit.SECONDS) : arguments.get(1);
     Numeric moved;
     if (zone instanceof Numeric offset && offset.unit() == Unit.SECONDS) {
@@ -111,17 +118,17 @@ public final class TimeZones {
         "BAD_TIME_ZONE",
         "a time zone's offset is whole minutes, from -PT14H to PT14H");
     Amounts local = Dates.local(context, time);
-    Amounts zoned = stamps(context, time, seconds.where(odd.not()));
+    Amounts offset = seconds.where(odd.not());
+    Amounts zoned = Dates.withZone(instantsAt(context, time, offset), offset);
     Amounts bare = Dates.withoutZone(local).where(seconds.valid().not());
     return new Numeric(zoned.orElse(bare), Mask.NONE, Unit.DATE_TIME);
   }
 
   /** A time with a zone keeps its instant, and one without keeps its clock. */
-  private static Amounts stamps(Context context, Numeric time, Amounts offset) {
+  private static Amounts instantsAt(Context context, Numeric time, Amounts offset) {
     Amounts instants = Dates.instant(context, time);
     Mask hasZone = Dates.hasZone(time);
-    return Dates.withZone(
-        instants.where(hasZone).orElse(instants.minus(offset).where(hasZone.not())), offset);
+    return instants.where(hasZone).orElse(instants.minus(offset).where(hasZone.not()));
   }
 
   /** Where the name is missing or empty there is no result, as for any other missing value. */
@@ -151,7 +158,8 @@ public final class TimeZones {
     } else {
       offset = offsetsByRow(context, time, name);
     }
-    return new Numeric(stamps(context, time, offset), Mask.NONE, Unit.DATE_TIME);
+    return new Numeric(
+        Dates.withNamedZone(instantsAt(context, time, offset), offset), Mask.NONE, Unit.DATE_TIME);
   }
 
   private static Amounts offsetsByRow(Context context, Numeric time, Text name) {

@@ -65,9 +65,51 @@ public final class Dates {
             Unit.DATE_TIME);
   }
 
+  /** The same to be moved to another zone, where a local day is only what it prints as. */
+  public static Numeric momentAsWritten(Context context, Atom atom) {
+    if (!(atom instanceof Numeric(Amounts stamps, Mask nan, Unit unit)
+        && mayBeLocalDay(stamps, unit))) {
+      return moment(context, atom);
+    }
+    Amounts codes =
+        zones(stamps, unit)
+            .ofFloor(
+                "written zone",
+                ZONE_CODES,
+                it -> ZonedDate.hasZone(it) ? it : ZonedDate.code(0, false));
+    Amounts shift = Amounts.of(BigDecimal.ONE.movePointLeft(ZonedDate.ZONE_PLACES));
+    return moment(
+        context,
+        new Numeric(
+            instants(stamps, unit).plus(codes.both(Arithmetic::multiply, shift)), nan, unit));
+  }
+
+  /** The seconds since 1970 of a date's first moment, which for a local day is in its zone. */
+  public static Amounts unixTime(Context context, Atom atom) {
+    Amounts instants = instant(context, atom);
+    if (!(atom instanceof Numeric(Amounts stamps, _, Unit unit) && mayBeLocalDay(stamps, unit))) {
+      return instants;
+    }
+    return instants.minus(
+        zones(stamps, unit)
+            .ofFloor(
+                "offset of a local day",
+                DAY,
+                it ->
+                    ZonedDate.hasZone(it)
+                        ? 0
+                        : 60 * ZonedDate.offsetOf(ZonedDate.codeOfMidnight(it))));
+  }
+
+  /** No date that is read from a text is one. */
+  private static boolean mayBeLocalDay(Amounts stamps, Unit unit) {
+    return unit == Unit.DATE && reread(stamps, Kind.ZONE) == null;
+  }
+
   public static Mask hasZone(Numeric date) {
     return zones(date.amounts(), date.unit())
-        .compare(Relation.NOT_EQUAL, Amounts.of(ZonedDate.code(0, false)));
+        .ofFloor("has a zone", 1, code -> ZonedDate.hasZone(code) ? 1 : 0)
+        .atLeast(1);
   }
 
   /** The stamps of some instants, with a time of day, at offsets in seconds. */
@@ -76,6 +118,14 @@ public final class Dates {
         instants,
         offsets.ofFloor(
             "zone of an offset", ZONE_CODES, it -> ZonedDate.code((int) (it / 60), true)));
+  }
+
+  /** The same where a named zone has those offsets. */
+  public static Amounts withNamedZone(Amounts instants, Amounts offsets) {
+    return withCodes(
+        instants,
+        offsets.ofFloor(
+            "named zone at an offset", ZONE_CODES, it -> ZonedDate.namedCode((int) (it / 60))));
   }
 
   /** The same for the seconds on a clock that is in no zone. */
@@ -120,16 +170,15 @@ public final class Dates {
         .map(
             context.candidates(date.amounts().isConstant()),
             "stamp of " + unit + " of " + date.unit(),
-            stamp -> {
-              ZonedDate zoned = ZonedDate.ofStamp(stamp, places(date.unit()));
-              return (unit == Unit.DATE ? zoned.midnight() : zoned).stamp(places(unit));
-            })
+            unit == Unit.DATE ? ZonedDate::dayOf : ZonedDate::atMidnight)
         .where(date.amounts().valid());
   }
 
-  /** As {@link ZonedDate#midnight}, by arithmetic on columns. */
+  /** As {@link ZonedDate#dayOf}, by arithmetic on columns. */
   private static Amounts midnights(Context context, Numeric times) {
-    Amounts zones = zones(times.amounts(), Unit.DATE_TIME);
+    Amounts zones =
+        zones(times.amounts(), Unit.DATE_TIME)
+            .ofFloor("zone of a day", ZONE_CODES, ZonedDate::codeOfDay);
     Amounts shift = Amounts.of(BigDecimal.ONE.movePointLeft(ZonedDate.ZONE_PLACES));
     Amounts local = local(context, times);
     Amounts midnights =
@@ -163,7 +212,7 @@ public final class Dates {
         : atoms;
   }
 
-  static boolean isDate(Atom atom) {
+  public static boolean isDate(Atom atom) {
     return atom instanceof Numeric number && number.unit().isDate();
   }
 

@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.logical.RangeLoop;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Link.Jump;
@@ -252,7 +253,8 @@ public final class Focus {
     return Refusal.join(
         "this goes through the document again for each item in hand, which can take quadratic time. A"
             + " join needs an equality between its sides, as in for $a in //a, $b in //b where $b/@ref"
-            + " = $a/@id, or //b[@ref = $a/@id]. Other conditions may follow it, after 'and'");
+            + " = $a/@id, or //b[@ref = $a/@id]. Other conditions may follow it, after 'and'. Without one, a range such as //b[@t < $a/@t] takes only "
+            + RangeLoop.USES);
   }
 
   private static Refusal joinByPath(Route route) {

@@ -1,6 +1,7 @@
 package io.spinecut.query.lower.value;
 
 import static io.spinecut.tree.JsonType.BOOLEAN;
+import static io.spinecut.tree.JsonType.NULL;
 import static io.spinecut.tree.JsonType.NUMBER;
 import static io.spinecut.tree.JsonType.STRING;
 
@@ -115,6 +116,36 @@ public final class StringChecks {
           strings,
           truths,
           frame -> StringVerdicts.onTruthTest(found(frame, strings), found(frame, truths)));
+    }
+  }
+
+  /** For an equality with strings, of which those in the query may be words such as N/A. */
+  static void ofMissingWords(Context context, Value nodes, Value strings) {
+    if (!mayBe(nodes, NULL) || !mayBe(nodes, NUMBER, BOOLEAN)) {
+      return;
+    }
+    for (Value leaf : ItemTypes.leaves(strings).toList()) {
+      if (leaf instanceof Textual text
+          && text.text().constant() instanceof Constant<String> literal
+          && literal.map("is a missing word", StringKind::isMissingWord).decide()) {
+        Context beside = context.where(Sequences.exists(context, strings));
+        List<StringSurvey> nulls = survey(beside, nodes, Aim.NUMBERS, NO_FORM, NULL);
+        List<StringSurvey> typed = survey(beside, nodes, Aim.NUMBERS, NO_FORM, NUMBER, BOOLEAN);
+        List<StringSurvey> texts =
+            survey(beside, nodes, Aim.NUMBERS, NO_FORM, STRING, JsonType.NONE);
+        check(
+            context,
+            List.of("missing word", typed.size(), literal),
+            nulls,
+            Stream.concat(typed.stream(), texts.stream()).toList(),
+            frame ->
+                StringVerdicts.onMissingWord(
+                    found(frame, nulls),
+                    found(frame, typed),
+                    found(frame, texts),
+                    literal.in(frame)));
+        return;
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.spinecut.query.lower.value;
 
 import static io.spinecut.tree.StringKind.AMOUNT;
 import static io.spinecut.tree.StringKind.DATE;
+import static io.spinecut.tree.StringKind.DURATION;
 import static io.spinecut.tree.StringKind.IETF_DATE;
 import static io.spinecut.tree.StringKind.INFINITY;
 import static io.spinecut.tree.StringKind.LOCAL_DATE;
@@ -353,9 +354,13 @@ final class StringVerdicts {
       if (amounts.isPresent() && side.areAll(kind -> kind == AMOUNT || kind == NUMERAL)) {
         return Optional.of(amounts(side.all().getFirst(), also) + found(amounts.get()));
       }
-      Optional<List<Sighting>> times = disagreeing(left, right, TIME_OF_DAY);
+      Optional<String> times = onTimes(left, right);
       if (times.isPresent() && side.areAll(TIME_OF_DAY)) {
-        return times.map(StringVerdicts::hours);
+        return times;
+      }
+      Optional<List<Sighting>> durations = disagreeing(left, right, DURATION);
+      if (durations.isPresent() && side.areAll(DURATION)) {
+        return durations.map(it -> durations(it, left.equals(right) ? "" : " on both sides"));
       }
       for (StringKind kind : List.of(NUMERAL, SIGNED_DATE)) {
         Optional<List<Sighting>> pair = disagreeing(left, right, kind);
@@ -371,6 +376,67 @@ final class StringVerdicts {
         .map(StringVerdicts::hours)
         .or(() ->
             disagreeing(left, right, TIMESTAMP).map(pair -> timestamps(pair, function, both)));
+  }
+
+  /** Beside times of three parts, those of two may lack their seconds or their hour. */
+  private static Optional<String> onTimes(Sightings left, Sightings right) {
+    if (!left.has(TIME_OF_DAY) || !right.has(TIME_OF_DAY)) {
+      return Optional.empty();
+    }
+    Sightings both = new Sightings();
+    Stream.concat(left.of(TIME_OF_DAY), right.of(TIME_OF_DAY)).forEach(both::add);
+    List<Sighting> all = both.all();
+    if (all.stream().anyMatch(it -> StringKind.isIrregular(it.form()))) {
+      return Optional.of(
+          hours(all.stream().filter(it -> StringKind.isIrregular(it.form())).toList()));
+    }
+    Sighting first = all.getFirst();
+    Optional<Sighting> otherWidth =
+        all.stream()
+            .filter(it -> StringKind.widthOfHour(it.form()) != StringKind.widthOfHour(first.form()))
+            .findFirst();
+    Optional<Sighting> otherParts =
+        all.stream()
+            .filter(it -> StringKind.hasSeconds(it.form()) != StringKind.hasSeconds(first.form()))
+            .findFirst();
+    if (otherParts.isPresent()
+        && (otherWidth.isPresent()
+            || all.stream().anyMatch(it -> StringKind.lacksHour(it.form())))) {
+      return otherParts.map(other -> timesOfTwoLengths(List.of(first, other)));
+    }
+    return otherWidth.map(other -> hours(List.of(first, other)));
+  }
+
+  private static String timesOfTwoLengths(List<Sighting> pair) {
+    return ("times of two parts and of three would be compared as text. If the shorter are minutes"
+                + " and seconds, make each a duration: xs:dayTimeDuration(replace(replace(%1$s,"
+                + " '^\\d+:[\\d.]+$', '0:$0'), '(.*):(.*):(.*)', 'PT$1H$2M$3S')). If they are hours and"
+                + " minutes, write '$0:00' for the '0:$0'"
+                + AS_TEXT)
+            .formatted(name(pair.getFirst()))
+        + found(pair);
+  }
+
+  private static String durations(List<Sighting> values, String also) {
+    boolean hasMonths = values.stream().anyMatch(it -> it.text().matches("[^T]*[YM].*"));
+    return ("durations would be ordered as text, where 'PT9M' comes after 'PT1H': write %2$s(%1$s)%3$s"
+                + AS_TEXT)
+            .formatted(
+                name(values.getFirst()),
+                hasMonths ? "xs:yearMonthDuration" : "xs:dayTimeDuration",
+                also)
+        + found(values);
+  }
+
+  /** Where no value is a string, a table has stored such a word as null. */
+  static Optional<String> onMissingWord(
+      Sightings nulls, Sightings typed, Sightings strings, String word) {
+    return nulls.all().stream()
+        .findFirst()
+        .filter(_ -> !typed.all().isEmpty() && strings.all().isEmpty())
+        .map(value ->
+            "no value is a string, so none is '%s', and a missing one is null: write json-type(%s) = 'null', or exists(%2$s otherwise ()) for the others"
+                .formatted(Compilation.quoted(word), name(value)));
   }
 
   private static Optional<List<Sighting>> signedAndPlain(Sightings signed, Sightings plain) {

@@ -134,6 +134,7 @@ final class ValueComparison {
                   NUMBER);
               yield ordered(nodes, others);
             }
+            StringChecks.ofMissingWords(context, nodes, others);
             yield equated(nodes, others);
           }
         };

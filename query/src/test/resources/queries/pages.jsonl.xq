@@ -1,0 +1,5 @@
+sum(/json/*/n) (: => error MISLEADING_PATH :)
+count(/*/*[n > 1]) (: => error MISLEADING_PATH :)
+sum(for $page in /json/* return $page/n) (: => error MISLEADING_PATH :)
+sum(/json/*/*/n), sum(/json/*/_/n), sum(//*/n), sum(/json/*//n) (: => 7; 7; 15; 15 :)
+sum(/json/(* | */*)/n), sum(/json/*/n | /json/*/*/n), sum(/json/*/n | /json/*/_/n) (: => 15; 15; 15 :)
