@@ -107,6 +107,7 @@ final class StorageRig implements AutoCloseable {
               .build());
     }
     catalog.addToken(TOKEN, Token.Role.WRITE, Tokens.hash(TOKEN));
+    catalog.addToken(ADMIN, Token.Role.ADMIN, Tokens.hash(ADMIN));
     for (int i = 0; i < 2; i++) {
       CatalogView view = new CatalogView(catalog);
       view.refresh();

@@ -61,6 +61,10 @@ final class Transport {
     settings.urls().forEach(url -> endpoints.add(new Endpoint(url, settings)));
   }
 
+  Transport withPatience(Duration patience) {
+    return new Transport(settings.withPatience(patience), silences);
+  }
+
   JsonObject call(Request request) {
     return call(request, new HashMap<>());
   }

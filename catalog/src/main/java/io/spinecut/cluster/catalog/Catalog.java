@@ -1,12 +1,14 @@
 package io.spinecut.cluster.catalog;
 
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.BackupJobReply;
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.OnBackupJob;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * The cluster's durable state: members, uploads, placements, versions, the query ledger and tokens.
@@ -187,8 +190,17 @@ public interface Catalog extends AutoCloseable {
    */
   List<Version> restore(Command.Restore restore);
 
-  /** Every idempotency key that has made a version of a user's document. It is read in pages. */
-  List<UsedKey> usedKeys();
+  /**
+   * Takes a step of a backup or a restore of the data. Unless it begins or calls off the job, it is
+   * refused with the job's ending, or with {@code BACKUP_STOPPED} if its attempt can't commit.
+   */
+  BackupJobReply onBackupJob(OnBackupJob step);
+
+  /** Visits a document's versions a page at a time, oldest first. */
+  void forEachPageOfVersions(String document, Consumer<List<Version>> visitor);
+
+  /** Visits every idempotency key that has made a version of a user's document. */
+  void forEachUsedKey(Consumer<UsedKey> visitor);
 
   /** The other uploads whose chunks this one's version names. */
   List<String> sharedBy(String uploadId);

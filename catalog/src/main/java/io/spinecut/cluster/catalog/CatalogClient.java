@@ -1,12 +1,14 @@
 package io.spinecut.cluster.catalog;
 
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.BackupJobReply;
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.OnBackupJob;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Precondition;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
@@ -37,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -212,15 +215,29 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public List<UsedKey> usedKeys() {
-    List<UsedKey> all = new ArrayList<>();
+  public BackupJobReply onBackupJob(OnBackupJob step) {
+    boolean isOnce = step.hasBegin() || step.hasAnnounce() || step.hasRefuse() || step.hasFinish();
+    return send((isOnce ? once() : command()).setOnBackupJob(step)).getBackupJob();
+  }
+
+  @Override
+  public void forEachPageOfVersions(String document, Consumer<List<Version>> visitor) {
+    String after = "";
+    do {
+      Result page = send(command().setListVersions(document).setAfter(after));
+      visitor.accept(page.getVersionsList());
+      after = page.getNext();
+    } while (!after.isEmpty());
+  }
+
+  @Override
+  public void forEachUsedKey(Consumer<UsedKey> visitor) {
     ByteString after = ByteString.EMPTY;
     do {
       Result page = send(command().setListKeys(after));
-      all.addAll(page.getKeysList());
+      page.getKeysList().forEach(visitor);
       after = page.getNextBytes();
     } while (!after.isEmpty());
-    return all;
   }
 
   @Override

@@ -134,6 +134,7 @@ public final class CatalogView {
               .clearRevision()
               .clearFormat()
               .clearSuspendedRetentions()
+              .clearUnrestoredDocuments()
               .clearPurges()
               .build()
               .getSerializedSize()
@@ -151,6 +152,7 @@ public final class CatalogView {
   private volatile Copy copy = Copy.EMPTY;
   private volatile int format;
   private volatile long suspendedRetentions;
+  private volatile long unrestoredDocuments;
   private volatile List<Purge> purges = List.of();
 
   /** When the last {@link #follow} began that succeeded. */
@@ -188,6 +190,7 @@ public final class CatalogView {
     copy = next;
     format = changes.getFormat();
     suspendedRetentions = changes.getSuspendedRetentions();
+    unrestoredDocuments = changes.getUnrestoredDocuments();
     purges = changes.getPurgesList();
     return next.epoch != before.epoch || next.changedRevision != before.changedRevision;
   }
@@ -283,6 +286,11 @@ public final class CatalogView {
   /** Whether it has reached this release's format. */
   public boolean isUpgraded() {
     return format >= CatalogState.FORMAT;
+  }
+
+  /** How many documents an unfinished restore of the whole cluster has yet to bring back. */
+  public long unrestoredDocuments() {
+    return unrestoredDocuments;
   }
 
   /** How many documents have a retention that a restore has suspended. */

@@ -174,6 +174,7 @@ class CommandCostTest {
       useQueries();
       operate();
       readLists();
+      SampleJob.takeEveryStep(catalog, "staged");
       millis += LEASE.toMillis() / 2;
       apply(Command.newBuilder().setTick(Command.None.getDefaultInstance()).build());
       return most;
@@ -231,7 +232,7 @@ class CommandCostTest {
     private void readLists() {
       assertThat(catalog.members()).hasSize(size - 1);
       assertThat(catalog.uploadsWithFiles()).hasSize(size - 1).doesNotHaveDuplicates();
-      assertThat(catalog.usedKeys()).hasSize(size).doesNotHaveDuplicates();
+      assertThat(Samples.usedKeys(catalog)).hasSize(size).doesNotHaveDuplicates();
       assertThat(catalog.tokens()).hasSize(size + 1);
       assertThat(catalog.documents()).hasSize(size + 2);
       assertThat(catalog.versions("long")).hasSize(size - 1);

@@ -74,6 +74,7 @@ final class EveryCommand {
     revokeUnderQueries("conditional" + round);
     project("projected" + round);
     restore("restored" + round);
+    SampleJob.takeEveryStep(catalog, prefix + "staged" + round);
     purge("projected" + round);
     for (int step = 0; step < STEPS; step++) {
       try {
@@ -95,7 +96,7 @@ final class EveryCommand {
 
   private void restore(String document) {
     var restore = Samples.restoreOf(catalog, document, 5).toBuilder().setKeepVersions(2);
-    restore.addKeys(catalog.usedKeys().getFirst().toBuilder().setWithdrawn(true));
+    restore.addKeys(Samples.usedKeys(catalog).getFirst().toBuilder().setWithdrawn(true));
     catalog.restore(restore.build());
     catalog.restore(Samples.restoreOf(catalog, document, 5).toBuilder().clearBackup().build());
   }

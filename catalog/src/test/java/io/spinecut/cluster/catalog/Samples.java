@@ -11,10 +11,12 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.UsedKey;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -77,6 +79,12 @@ public final class Samples {
         .addShared(shared)
         .setPlacement(placement().toBuilder().setUploadId(begin(catalog, document, "").getId()));
     return restore.build();
+  }
+
+  static List<UsedKey> usedKeys(Catalog catalog) {
+    List<UsedKey> all = new ArrayList<>();
+    catalog.forEachUsedKey(all::add);
+    return all;
   }
 
   public static QueryEntry query(String id, String document) {

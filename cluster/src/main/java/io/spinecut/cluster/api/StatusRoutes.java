@@ -146,6 +146,12 @@ public final class StatusRoutes {
                     : view.suspendedRetentions());
     warnings.get().forEach(warning -> body.withArrayProperty("warnings").add(warning));
     Releases.warning(status).ifPresent(warning -> body.withArrayProperty("warnings").add(warning));
+    if (view.unrestoredDocuments() > 0 && !isLimited(caller)) {
+      body.withArrayProperty("warnings")
+          .add(
+              "a restore is unfinished, and has yet to bring back %d of its documents; if it was broken off, run 'spinecut restore' again"
+                  .formatted(view.unrestoredDocuments()));
+    }
     view.unfinishedPurges().stream()
         .filter(purge -> caller.sees(purge.getDocument()))
         .forEach(purge ->

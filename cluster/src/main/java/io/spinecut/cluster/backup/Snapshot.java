@@ -74,8 +74,10 @@ final class Snapshot implements AutoCloseable {
     List<List<Version>> versions = peers.concurrency().map(latest, WIDTH, this::holdUpTo);
     Map<String, Integer> retentions =
         catalog.documents().stream().collect(toMap(Document::getName, Document::getKeepVersions));
+    List<UsedKey> used = new ArrayList<>();
+    catalog.forEachUsedKey(used::add);
     Map<String, List<UsedKey>> keys =
-        catalog.usedKeys().stream()
+        used.stream()
             .filter(it -> !it.getUpload().getUser().equals(Restore.USER))
             .collect(groupingBy(it -> it.getUpload().getDocument()));
     peers.view().refresh();

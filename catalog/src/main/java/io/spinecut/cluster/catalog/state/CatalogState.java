@@ -59,7 +59,8 @@ public final class CatalogState {
   private final Documents documents;
   private final Uploads uploads;
   private final Projections projections;
-  private final Restorations restorations;
+  private final Reservations reservations;
+  private final BackupJobs backupJobs;
   private final Ledger ledger;
   private final TokenTable tokens;
   private final Preconditions preconditions;
@@ -80,8 +81,11 @@ public final class CatalogState {
     documents = new Documents(store, timeline, tallies, placementRules, placements, uploadRecords);
     uploads = new Uploads(store, timeline, tallies, placementRules, documents, uploadRecords);
     projections = new Projections(store, timeline, feed, documents, uploads);
-    restorations = new Restorations(store, timeline, placementRules, documents, uploads);
     tokens = new TokenTable(store, timeline, tallies, feed);
+    reservations = new Reservations(store, documents, uploads);
+    var restorations =
+        new Restorations(store, timeline, placementRules, documents, uploads, reservations);
+    backupJobs = new BackupJobs(store, timeline, tokens, restorations, reservations);
     ledger = new Ledger(store, timeline, tallies, documents, tokens);
     preconditions = new Preconditions(timeline, members, placements, documents, uploads, tokens);
     requests = new Table<>(store, "request", Result.parser());
@@ -167,6 +171,7 @@ public final class CatalogState {
         || (command.hasRestore() || command.hasListKeys()) && !timeline.isFormat7()
         || command.getCommit().getBase().equals(Conventions.NO_BASE) && !timeline.isFormat8()
         || Purges.needsFormat8(command) && !timeline.isFormat8()
+        || (command.hasOnBackupJob() || command.getRestore().hasJob()) && !timeline.isFormat8()
         || command.hasEndResults() && !timeline.isBinding()
         || sharesFiles(command) && !timeline.isTallied()) {
       // It must stay out of the log, where a voter of the earlier release would stop at it.
@@ -399,6 +404,7 @@ public final class CatalogState {
       if (timeline.isGuarded()) {
         preconditions.check(command);
       }
+      reservations.check(command);
       Result.Builder result = Result.newBuilder();
       execute(command, result);
       return result.build();
@@ -447,10 +453,16 @@ public final class CatalogState {
         workerLists.noteCommit();
       }
       case RESTORE -> {
-        result.addAllVersions(restorations.restore(command.getRestore()));
+        result.addAllVersions(backupJobs.restore(command.getRestore()));
         if (result.getVersionsCount() > 0) {
           purges.noteReplacement(command.getRestore().getDocument());
           projections.follow(command.getRestore().getDocument());
+          workerLists.noteCommit();
+        }
+      }
+      case ON_BACKUP_JOB -> {
+        result.setBackupJob(backupJobs.execute(command));
+        if (command.getOnBackupJob().hasPublish()) {
           workerLists.noteCommit();
         }
       }
@@ -545,6 +557,11 @@ public final class CatalogState {
   }
 
   private List<Version> remove(Command.VersionName name) {
+    if (name.getNumber() != 0) {
+      reservations.checkFree(name.getDocument());
+    } else if (reservations.giveUp(name.getDocument())) {
+      return List.of();
+    }
     return name.getNumber() == 0
         ? uploads.removeDocument(name.getDocument())
         : List.of(documents.remove(name.getDocument(), name.getNumber()));
@@ -559,6 +576,7 @@ public final class CatalogState {
     }
     page.addAllPurges(purges.unfinished());
     page.setSuspendedRetentions(tallies.get(Tallies.Of.SUSPENDED_RETENTIONS, Tallies.ALL));
+    page.setUnrestoredDocuments(reservations.restore().getReservedDocuments());
     int[] bytes = {0};
     Set<String> whole = new HashSet<>();
     feed.after(

@@ -70,6 +70,9 @@ public final class Conventions {
    */
   public static final String UPGRADE = "(upgrade)";
 
+  /** The owner of the uploads of restores. No token can have this name. */
+  public static final String RESTORE = "(restore)";
+
   /** The part of a result's progress that lists the files of a complete result. */
   public static final String FILES_PART = "files";
 

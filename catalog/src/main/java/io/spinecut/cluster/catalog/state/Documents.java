@@ -45,6 +45,9 @@ final class Documents implements QueryVersions.Source {
   /** It stops sooner once their placements have had this many groups. */
   private static final int SWEPT_GROUPS = 4_096;
 
+  /** A page of versions ends once it has so many. A description may take 64 KiB. */
+  private static final int PAGE_BYTES = 1 << 20;
+
   /** So many fit into one command. */
   private static final int MOST_SEEN_REMOVALS = 2_000;
 
@@ -125,7 +128,7 @@ final class Documents implements QueryVersions.Source {
   }
 
   private Optional<StringValue> listed(Document document, long number) {
-    return number > 0 && number >= document.getFirstNumber()
+    return document.hasLatest() && number > 0 && number >= document.getFirstNumber()
         ? versions.get(document.getName(), Table.ordered(number))
         : Optional.empty();
   }
@@ -166,7 +169,17 @@ final class Documents implements QueryVersions.Source {
     }
     String removed = Table.ordered(Math.max(0, document.getFirstNumber() - 1));
     String after = list.getAfter().compareTo(removed) > 0 ? list.getAfter() : removed;
-    return versions.pageAfter(after, result, name).stream().map(this::version).toList();
+    List<Version> page = new ArrayList<>();
+    int bytes = 0;
+    for (StringValue id : versions.pageAfter(after, result, name)) {
+      if (bytes >= PAGE_BYTES && timeline.isFormat8()) {
+        result.setNext(Table.ordered(page.getLast().getNumber()));
+        break;
+      }
+      page.add(version(id));
+      bytes += page.getLast().getSerializedSize();
+    }
+    return page;
   }
 
   /** The numbers of a document's oldest versions. */
@@ -357,6 +370,34 @@ final class Documents implements QueryVersions.Source {
     uploads.put(
         upload.toBuilder().setState(Upload.State.SHARED).setVersion(original).build(),
         upload.getId());
+  }
+
+  /** Stores a version of a document that has none. Nothing finds it until it is published. */
+  void stage(Upload upload, Command.Commit commit, Version.Builder original) {
+    original
+        .setDocument(upload.getDocument())
+        .setUploadId(upload.getId())
+        .setInfo(commit.getInfo())
+        .setCommittedRevision(timeline.nextRevision());
+    placements.put(commit.getPlacement());
+    segments.add(upload.getId(), commit.getSharedList());
+    uploads.put(upload.toBuilder().setVersion(original).build(), upload.getId());
+    versions.put(
+        StringValue.of(upload.getId()), upload.getDocument(), Table.ordered(original.getNumber()));
+  }
+
+  void publishStaged(String name, long lastNumber, int count) {
+    trim(changed(document(name)).setLastNumber(lastNumber).setVersionCount(count));
+  }
+
+  void unstageLast(String name) {
+    var _ = unlist(version(versions.last(name).orElseThrow()));
+  }
+
+  /** The document's next version gets a higher number than this. */
+  void skipNumbers(String name, long number) {
+    Document document = document(name);
+    save(document.toBuilder().setLastNumber(Math.max(number, document.getLastNumber())).build());
   }
 
   void checkKept(List<String> uploadIds) {

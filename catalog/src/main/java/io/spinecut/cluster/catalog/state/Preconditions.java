@@ -56,6 +56,10 @@ final class Preconditions {
               Command.VersionName.newBuilder()
                   .setDocument(command.getOnPurge().getDocument())
                   .build());
+      case RESTORE -> {
+        String name = command.getRestore().getDocument();
+        checkUnchanged(precondition, name, documents.changedRevision(name));
+      }
       case SET_RETENTION -> {
         String name = command.getSetRetention().getDocument();
         checkUnchanged(precondition, name, documents.changedRevision(name));
