@@ -91,7 +91,7 @@ final class FolderBackupTest extends BackupCases {
   @Test
   void onlyAnAdminRestoresFromAFolder() throws IOException {
     BackupTarget target = cluster(3).client(StorageRig.TOKEN).backups(target());
-    assertRefused("ROLE_TOO_WEAK", "s3://", () -> target.restoreDocument("log", null));
+    assertRefused("ROLE_TOO_WEAK", "admin", () -> target.restoreDocument("log", null));
   }
 
   /** The stored backup has a document that was appended to, and whose first version was removed. */

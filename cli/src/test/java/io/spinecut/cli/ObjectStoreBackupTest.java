@@ -95,15 +95,12 @@ final class ObjectStoreBackupTest extends BackupCases {
   }
 
   @Test
-  void aTokenRestoresOnlyItsOwnDocuments() throws IOException {
+  void aTokenForSomeDocumentsReachesNoBackup() throws IOException {
     StorageRig rig = cluster(3);
     ingest(rig, upload("own-1", "<r/>"));
-    ingest(rig, upload("other", "<r/>"));
     backups(rig).take(null);
     BackupTarget narrow = rig.client("own-*").backups(target());
-    assertThat(narrow.restoreDocument("own-1", null).restored().orElseThrow().version())
-        .isEqualTo(2);
-    assertRefused("NAME_NOT_ALLOWED", "", () -> narrow.restoreDocument("other", null));
+    assertRefused("ROLE_TOO_WEAK", "admin", () -> narrow.restoreDocument("own-1", null));
     assertRefused("ROLE_TOO_WEAK", "admin", () -> narrow.take(1));
     assertRefused("ROLE_TOO_WEAK", "admin", () -> narrow.restore(null));
   }

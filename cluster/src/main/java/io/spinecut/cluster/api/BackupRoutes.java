@@ -38,7 +38,7 @@ public final class BackupRoutes {
     routes.add(HandlerType.POST, BACKUPS + "/list", Role.ADMIN, this::list);
     routes.add(HandlerType.POST, BACKUPS + "/verify", Role.ADMIN, this::verify);
     routes.add(HandlerType.POST, BACKUPS + "/restore", Role.ADMIN, this::restoreAll);
-    routes.add(HandlerType.POST, "/v1/documents/{name}/restore", Role.WRITE, this::restoreOne);
+    routes.add(HandlerType.POST, "/v1/documents/{name}/restore", Role.ADMIN, this::restoreOne);
   }
 
   private void take(Context context, Caller caller) throws IOException {
@@ -66,13 +66,6 @@ public final class BackupRoutes {
     JsonNode body = Requests.body(context, TARGET, BACKUP, ANSWERS);
     String document = Requests.documentToStore(context.pathParam("name"), caller);
     Guard.audit(context, "document", document);
-    // Workers trust a stored file, and a manifest can name the chunks of any document.
-    if (Requests.text(body, TARGET).equals(Backups.CLIENT) && !caller.role().includes(Role.ADMIN)) {
-      throw new SpinecutException(
-          SpinecutException.Kind.FORBIDDEN,
-          "ROLE_TOO_WEAK",
-          "a restore from a folder needs the role admin; yours can restore from an s3:// prefix");
-    }
     submit(context, caller, body, new Backups.RestoreOne(backup(body), document));
   }
 
