@@ -214,6 +214,10 @@ public final class SpinecutClient {
   /** The same, only if {@code into} is still at a version, and with progress. */
   public DocumentVersion queryInto(
       QueryRequest query, String into, @Nullable Long ifVersion, Consumer<Round> progress) {
+    if (query.limit() != null) {
+      throw new IllegalArgumentException(
+          "queryInto stores every row, so it takes no limit: write (...)[position() <= N] in the query");
+    }
     return new Derivation(transport, into, "from-query", body(query), query.id(), ifVersion)
         .run(progress);
   }
@@ -331,6 +335,9 @@ public final class SpinecutClient {
    * The elements that a query selects, each whole and then a newline. Its ID and limit aren't used.
    */
   public InputStream exportSubtrees(QueryRequest query) {
+    if (query.asOf() != null) {
+      throw new IllegalArgumentException("an export takes a version, and no asOf");
+    }
     // The parameters are read once, since they may have changed by the time that a reply breaks.
     Request first = new Request("POST", "export").json(body(query));
     return resuming(
