@@ -49,5 +49,6 @@ class ShortRunTest {
     assertThat(status).as("%s:%n%s", history, Verifier.verify(List.of(history))).isZero();
     assertThat(History.read(history)).filteredOn(Event.Injection.class::isInstance).hasSize(4);
     assertThat(history).content().contains("was compacted", "in Parquet, of fetched parquet");
+    assertThat(history).content().contains("has kept version", "an erased version's query");
   }
 }

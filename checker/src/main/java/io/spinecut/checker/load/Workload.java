@@ -52,6 +52,8 @@ public final class Workload extends Load {
   private final Importers importers;
   private final Quitters quitters;
   private final Editors editors;
+  private final Erasers erasers;
+  private final Random erasing;
 
   /**
    * Starts the clients. A reader rests for up to {@code pause} after a query, a writer longer. The
@@ -135,9 +137,22 @@ public final class Workload extends Load {
     start((_, random) -> read(reusing, random), new Random(seeds.nextLong()), 1);
     editors = new Editors(api, "edited-" + seed);
     start(editors::take, new Random(seeds.nextLong()), 10);
+    erasers = new Erasers(api, "erased-" + seed);
+    erasing = new Random(-seed);
   }
 
-  /** From now on, one client also purges its document. */
+  /** Starts a client that purges beside reads and appends. No node may be of an earlier release. */
+  public void erase() {
+    Step step =
+        (client, random) -> {
+          // A purge waits for every voter's log, and the next round need not.
+          excuseThisStep();
+          erasers.take(client, random);
+        };
+    start(step, erasing, 100);
+  }
+
+  /** From now on, the editor also purges its document. */
   public void purgeToo() {
     editors.purgeToo();
   }
@@ -419,6 +434,7 @@ public final class Workload extends Load {
           }
           client.remove(quitters.document());
           client.remove(editors.document());
+          client.remove(erasers.document());
           for (String document : derivers.documents()) {
             client.remove(document);
           }

@@ -2,6 +2,7 @@ package io.spinecut.cluster.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FilterOutputStream;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -85,7 +86,7 @@ public final class Exports {
     Manifest manifest = manifests.load(version);
     try (var _ = services.memory().admit(readerBytes(manifest));
         var _ = hold(version)) {
-      Exporter.export(manifest, reader(version, manifest)::chunk, format, out);
+      Exporter.export(manifest, reader(version, manifest)::chunk, format, whileStored(version, out));
     }
   }
 
@@ -95,8 +96,19 @@ public final class Exports {
     Manifest manifest = manifests.load(version);
     try (var _ = services.memory().admit(readerBytes(manifest));
         var _ = hold(version)) {
-      Exporter.exportSubtrees(manifest, reader(version, manifest)::chunk, roots, out);
+      Exporter.exportSubtrees(manifest, reader(version, manifest)::chunk, roots, whileStored(version, out));
     }
+  }
+
+  /** A slow client would otherwise get, long after a purge, what has been read ahead for it. */
+  private OutputStream whileStored(Version version, OutputStream out) {
+    return new FilterOutputStream(out) {
+      @Override
+      public void write(byte[] bytes, int from, int length) throws IOException {
+        var _ = peers.view().placement(version);
+        out.write(bytes, from, length);
+      }
+    };
   }
 
   /** The root element of an XML version, without its children. The caller has just held it. */
