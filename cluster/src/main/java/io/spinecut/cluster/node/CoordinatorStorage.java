@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.purge.BlankedSegments;
 import io.spinecut.cluster.api.BackupRoutes;
 import io.spinecut.cluster.api.ExportRoute;
 import io.spinecut.cluster.api.FetchRoutes;
@@ -170,6 +171,10 @@ public final class CoordinatorStorage implements AutoCloseable {
     new FetchRoutes(fetches, uploadRoutes).addTo(routes);
     new ExportRoute(uploads.exports()).addTo(routes);
     new BackupRoutes(backups).addTo(routes);
+  }
+
+  BlankedSegments blankedSegments() {
+    return new BlankedSegments(peers);
   }
 
   ForgottenVersions forgottenVersions() {
