@@ -409,8 +409,11 @@ public final class Api implements AutoCloseable {
 
   /** Only begins one. The reply is a 200 once it has begun, however far it has come. */
   Reply beginPurge(String url, String document) throws InterruptedException {
-    Reply reply = ticketed(url, "POST", "/v1/documents/" + document + "/purge?wait=0&", "", _ -> {});
-    return reply.status() == 202 ? new Reply(url, reply.start(), reply.end(), 200, reply.body()) : reply;
+    Reply reply =
+        ticketed(url, "POST", "/v1/documents/" + document + "/purge?wait=0&", "", _ -> {});
+    return reply.status() == 202
+        ? new Reply(url, reply.start(), reply.end(), 200, reply.body())
+        : reply;
   }
 
   /** Takes a ticket first, and another if a change overtakes it. */

@@ -45,8 +45,10 @@ final class Erasers {
     String row = new Ledger(List.of(new Ledger.Row(5_000, secret))).jsonLines();
     long erased = write(client, "PUT", "?format=jsonl", row + rows);
     List<String> ids = new ArrayList<>(List.of(Client.newId()));
-    Reply before = client.persist(url -> api.askText(url, ids.getFirst(), document, erased, SECRET));
-    api.history().observe(Promise.EXACT, before.answer().equals(secret), "before a purge: " + before);
+    Reply before =
+        client.persist(url -> api.askText(url, ids.getFirst(), document, erased, SECRET));
+    api.history()
+        .observe(Promise.EXACT, before.answer().equals(secret), "before a purge: " + before);
     // After an ingest the purge has nothing to rewrite, and goes straight to the catalog's records.
     long kept =
         random.nextBoolean()
@@ -62,7 +64,8 @@ final class Erasers {
       }
       expect(client.persist(url -> api.beginPurge(url, document)));
       versions = race(client, random, kept, rows);
-      expect(client.persist(url -> api.call(url, "POST", path + "/purge/wait?wait=3000", Map.of())));
+      expect(
+          client.persist(url -> api.call(url, "POST", path + "/purge/wait?wait=3000", Map.of())));
     }
 
     for (String id : ids) {

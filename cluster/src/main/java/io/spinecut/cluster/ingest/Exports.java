@@ -2,7 +2,6 @@ package io.spinecut.cluster.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.FilterOutputStream;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -22,6 +21,7 @@ import io.spinecut.tree.format.Chunks;
 import io.spinecut.tree.format.v3.DocumentWalk;
 import io.spinecut.tree.spine.Manifest;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -86,7 +86,8 @@ public final class Exports {
     Manifest manifest = manifests.load(version);
     try (var _ = services.memory().admit(readerBytes(manifest));
         var _ = hold(version)) {
-      Exporter.export(manifest, reader(version, manifest)::chunk, format, whileStored(version, out));
+      Exporter.export(
+          manifest, reader(version, manifest)::chunk, format, whileStored(version, out));
     }
   }
 
@@ -96,7 +97,8 @@ public final class Exports {
     Manifest manifest = manifests.load(version);
     try (var _ = services.memory().admit(readerBytes(manifest));
         var _ = hold(version)) {
-      Exporter.exportSubtrees(manifest, reader(version, manifest)::chunk, roots, whileStored(version, out));
+      Exporter.exportSubtrees(
+          manifest, reader(version, manifest)::chunk, roots, whileStored(version, out));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.spinecut.cluster.node;
 
-import io.spinecut.cluster.purge.BlankedSegments;
 import io.grpc.Channel;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.api.AdminRoutes;
@@ -40,6 +39,7 @@ import io.spinecut.cluster.projections.ProjectionBuilder;
 import io.spinecut.cluster.projections.ProjectionGuesser;
 import io.spinecut.cluster.projections.ProjectionRoom;
 import io.spinecut.cluster.projections.ProjectionSettings;
+import io.spinecut.cluster.purge.BlankedSegments;
 import io.spinecut.cluster.purge.Leftovers;
 import io.spinecut.cluster.purge.Purger;
 import io.spinecut.cluster.queries.AnswerHomes;
@@ -235,7 +235,12 @@ final class Coordinator {
         new Leftovers(catalog, view, voters, transfers::get, storage.forgottenVersions());
     var purger = parts.add(new Purger(config.id(), catalog, view, derivations, leftovers));
     parts.add(new Chore("purges", Purger.TICK, Purger.TICK, purger::tick));
-    parts.add(new Chore("blanked-segments", Purger.TICK, BlankedSegments.TICK, storage.blankedSegments()::tick));
+    parts.add(
+        new Chore(
+            "blanked-segments",
+            Purger.TICK,
+            BlankedSegments.TICK,
+            storage.blankedSegments()::tick));
     new PurgeRoutes(purger, tickets).addTo(routes);
     var budget = new ProjectionBudget(catalog, view, projecting);
     var guesser = new ProjectionGuesser(config.id(), catalog, view, this::open, projecting);

@@ -1,6 +1,5 @@
 package io.spinecut.cluster.node;
 
-import io.spinecut.cluster.purge.BlankedSegments;
 import io.spinecut.cluster.api.BackupRoutes;
 import io.spinecut.cluster.api.ExportRoute;
 import io.spinecut.cluster.api.FetchRoutes;
@@ -18,6 +17,7 @@ import io.spinecut.cluster.ingest.RemoteFetch;
 import io.spinecut.cluster.ingest.RemoteIngest;
 import io.spinecut.cluster.ingest.Targets;
 import io.spinecut.cluster.ingest.Uploads;
+import io.spinecut.cluster.purge.BlankedSegments;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
