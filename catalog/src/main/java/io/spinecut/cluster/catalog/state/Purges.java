@@ -350,7 +350,7 @@ final class Purges {
     String name = upload.getDocument();
     Optional<Purge> purge = rewriting(name);
     if (purge.isPresent() && purge.get().hasKeptVersion()) {
-      unpurged.followCommit(upload.getId(), base, purge.get());
+      unpurged.followCommit(upload.getId(), base);
     } else if (purge.isPresent() && !documents.isLatestAppended(name)) {
       noteReplacement(name);
     }

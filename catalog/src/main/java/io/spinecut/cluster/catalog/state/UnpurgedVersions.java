@@ -44,21 +44,22 @@ final class UnpurgedVersions {
 
   void begin(Purge purge) {
     if (documents.isLatestAppended(purge.getDocument())) {
-      add(purge.getDocument(), purge.getKeptVersion());
+      add(documents.resolve(purge.getDocument(), Conventions.LATEST).getUploadId());
     }
   }
 
-  private void add(String document, long number) {
-    numbers.put(Int64Value.of(number), document, Table.ordered(number));
+  private void add(String uploadId) {
+    Upload upload = uploads.get(uploadId).orElseThrow();
+    uploads.put(upload.toBuilder().setUnpurged(true).build(), uploadId);
+    long number = upload.getVersion().getNumber();
+    numbers.put(Int64Value.of(number), upload.getDocument(), Table.ordered(number));
   }
 
-  /** After an upload has committed on top of {@code base}. */
-  void followCommit(String uploadId, String base, Purge purge) {
+  /** After an upload has committed on top of {@code base}, which a retention may have deleted. */
+  void followCommit(String uploadId, String base) {
     if (documents.isAppended(uploadId)
-        && uploads.get(base).filter(it -> contains(it, purge)).isPresent()) {
-      Upload upload = uploads.get(uploadId).orElseThrow();
-      uploads.put(upload.toBuilder().setUnpurged(true).build(), uploadId);
-      add(purge.getDocument(), upload.getVersion().getNumber());
+        && uploads.get(base).filter(Upload::getUnpurged).isPresent()) {
+      add(uploadId);
     }
   }
 
