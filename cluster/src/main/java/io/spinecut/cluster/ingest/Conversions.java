@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.Lineage;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.ingest.RepackedChunks.Aim;
 import io.spinecut.cluster.ingest.RepackedChunks.Bound;
@@ -330,7 +331,7 @@ public final class Conversions implements AutoCloseable {
         Optional.ofNullable(busy.get(document.getName())).ifPresent(BusyDocument::countAnew);
         return;
       }
-      if (upload.endsWith(Conventions.COMPACTED) || upload.endsWith(Conventions.CONVERTED)) {
+      if (Lineage.of(upload) == Lineage.COMPACTED || Lineage.of(upload) == Lineage.CONVERTED) {
         return;
       }
       if (!wereLatest.contains(upload)) {
@@ -474,7 +475,7 @@ public final class Conversions implements AutoCloseable {
   }
 
   private static boolean isFirstCompaction(Placement placement) {
-    return !placement.getUploadId().endsWith(Conventions.COMPACTED);
+    return Lineage.of(placement.getUploadId()) != Lineage.COMPACTED;
   }
 
   /** Those that the catalog can switch to. Before format 6 a version is compacted only once. */

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
-import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.Lineage;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.RewriteRequest;
 import io.spinecut.cluster.storage.Backlog;
@@ -84,7 +84,7 @@ final class RepackedChunks implements NewChunks {
   /** The gaps that one compaction leaves, another would too, and a version can have only a few. */
   private boolean isRepacked() {
     Manifest manifest = old.manifest();
-    return old.version().getUploadId().endsWith(Conventions.COMPACTED)
+    return Lineage.of(old.version().getUploadId()) == Lineage.COMPACTED
         && IntStream.range(0, manifest.chunkCount())
             .anyMatch(chunk -> manifest.segmentOf(chunk).equals(Manifest.OWN_SEGMENT));
   }

@@ -5,6 +5,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.Lineage;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.StoredFormat;
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
     if (placement.getAppended()) {
       later.addAll(Conventions.compactions(upload));
       // Release 0.4.0 left a compaction unmarked if it shared nothing, so that may be converted.
-      if (hasOlderFormat(placement) && !upload.endsWith(Conventions.COMPACTED)) {
+      if (hasOlderFormat(placement) && Lineage.of(upload) != Lineage.COMPACTED) {
         later.add(Conventions.converted(upload));
       }
       later.addAll(Conventions.rewrites(upload));
@@ -89,10 +90,10 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
 
   /** The format of the chunks under one of a placement's later IDs. */
   public static int formatOf(Placement placement, String laterUpload) {
-    if (placement.getAppended() || laterUpload.endsWith(Conventions.CONVERTED)) {
+    if (placement.getAppended() || Lineage.of(laterUpload) == Lineage.CONVERTED) {
       return CHUNK_FORMAT;
     }
-    return laterUpload.endsWith(Conventions.COMPACTED) ? APPENDING_FORMAT : OLDEST_DIRECT_FORMAT;
+    return Lineage.of(laterUpload) == Lineage.COMPACTED ? APPENDING_FORMAT : OLDEST_DIRECT_FORMAT;
   }
 
   /** Refuses, for now, what a node from before 0.4.0 would get wrong. */

@@ -8,11 +8,21 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemoryStore;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
+  @Test
+  void anIdThatOnlyEndsLikeACompactionsCanStillBeConverted() {
+    String id = "7".repeat(30) + Conventions.COMPACTED;
+    var placement = Placement.newBuilder().setUploadId(id).setAppended(true).setChunkFormat(4);
+
+    assertThat(Backlog.laterUploads(placement.build())).contains(Conventions.converted(id));
+  }
+
   @Test
   void aWorkerOfTheLastReleaseIsOlderButStopsNoAppend() {
     CatalogState state = new CatalogState(new MemoryStore());

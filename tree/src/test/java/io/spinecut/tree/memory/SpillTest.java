@@ -26,7 +26,8 @@ class SpillTest {
           .forEach(at -> assertThat(kept.get(at).get()).isEqualTo(record(at)));
     }
     assertThat(room.taken()).isZero();
-    assertThatThrownBy(() -> kept.forEach(Supplier::get)).isInstanceOf(SpinecutException.class);
+    assertThatThrownBy(() -> kept.stream().map(Supplier::get).toList())
+        .isInstanceOf(SpinecutException.class);
   }
 
   private static byte[] record(int number) {

@@ -51,12 +51,12 @@ public final class Conventions {
   public static final String FORMERLY_CONVERTED = suffix(FIRST_CONVERTED_FORMAT);
 
   /** Ends the ID of a purge's rewrite. */
-  private static final String PURGED = "e" + CONVERTED_FORMAT;
+  static final String PURGED = "e" + CONVERTED_FORMAT;
 
   /** Ends the ID of a purge's rewrite that shares chunks with its earlier ones. */
-  private static final String PURGED_IN_PART = "d" + CONVERTED_FORMAT;
+  static final String PURGED_IN_PART = "d" + CONVERTED_FORMAT;
 
-  private static final int RANDOM_ID_LENGTH = 32;
+  static final int RANDOM_ID_LENGTH = 32;
 
   /** Each compaction of a version has a higher aim than the last, or frees what that one left. */
   private static final int MOST_COMPACTIONS = 4;
@@ -151,8 +151,8 @@ public final class Conventions {
 
   /** Whether it is the ID of a purge's rewrite, in whole or in part. */
   public static boolean isPurged(String uploadId) {
-    return uploadId.length() > RANDOM_ID_LENGTH
-        && (uploadId.endsWith(PURGED) || uploadId.endsWith(PURGED_IN_PART));
+    Lineage lineage = Lineage.of(uploadId);
+    return lineage == Lineage.PURGED || lineage == Lineage.PURGED_IN_PART;
   }
 
   /**
@@ -168,20 +168,17 @@ public final class Conventions {
   /** The IDs that a conversion with this ID may have started from. */
   public static List<String> sources(String id) {
     String stem = id.substring(0, Math.max(0, id.length() - CONVERTED.length()));
-    if (isPurged(id)) {
-      List<String> later = id.endsWith(PURGED) ? beforePurged(stem) : compactions(stem);
-      return Stream.concat(Stream.of(stem), later.stream()).toList();
-    }
-    if (id.endsWith(CONVERTED)) {
-      return List.of(stem, stem + FORMERLY_CONVERTED, stem + COMPACTED);
-    }
-    if (id.endsWith(COMPACTED)) {
-      return List.of(stem, stem + FORMERLY_CONVERTED);
-    }
-    return id.endsWith(FORMERLY_CONVERTED) ? List.of(stem) : List.of();
+    return switch (Lineage.of(id)) {
+      case ORIGINAL -> List.of();
+      case FORMERLY_CONVERTED -> List.of(stem);
+      case COMPACTED -> List.of(stem, stem + FORMERLY_CONVERTED);
+      case CONVERTED -> List.of(stem, stem + FORMERLY_CONVERTED, stem + COMPACTED);
+      case PURGED -> Stream.concat(Stream.of(stem), beforePurged(stem).stream()).toList();
+      case PURGED_IN_PART -> Stream.concat(Stream.of(stem), compactions(stem).stream()).toList();
+    };
   }
 
   private static String first(String id) {
-    return id.length() > RANDOM_ID_LENGTH ? sources(id).stream().findFirst().orElse(id) : id;
+    return sources(id).stream().findFirst().orElse(id);
   }
 }

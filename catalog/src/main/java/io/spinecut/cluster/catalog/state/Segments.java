@@ -47,7 +47,7 @@ final class Segments {
   void markCompacted() {
     List<String> compacted = new ArrayList<>();
     shared.scanFrom(
-        "", (owner, _) -> !owner.endsWith(Conventions.COMPACTED) || compacted.add(owner));
+        "", (owner, _) -> Lineage.of(owner) != Lineage.COMPACTED || compacted.add(owner));
     compacted.stream()
         .flatMap(id -> placements.get(id).stream())
         .filter(it -> !it.getAppended())
