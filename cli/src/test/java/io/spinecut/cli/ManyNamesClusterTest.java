@@ -46,7 +46,9 @@ class ManyNamesClusterTest {
       shell.output("purge", "entities");
 
       assertThat(shell.output("query", "entities", "max(/json/_/id)")).isEqualTo(ROWS - 2 + "\n");
-      assertThat(cluster.group().nodes()).allMatch(NodeProcess::isRunning);
+      for (NodeProcess node : cluster.group().nodes()) {
+        assertThat(node.isRunning()).as("%s", node).isTrue();
+      }
     }
   }
 
