@@ -122,16 +122,18 @@ class PurgeTest {
   }
 
   @Test
-  void aRewriteThatSharesOldFilesDoesNotCount() {
+  void aRewriteMayNotShareWhatIsToBeErased() {
     String first = ingest(catalog, "doc").getUploadId();
     Version kept = append(first, CLEAN);
     beginPurge(catalog, "doc");
     Version later = append(first, CLEAN);
-    rewriteForPurge(catalog, kept);
-    Version sharing = rewriteInPart(catalog, later, first);
+    String anew = rewriteForPurge(catalog, kept).getUploadId();
+    assertRefused("PLACEMENT_STALE", () -> rewriteInPart(catalog, later, first));
+    catalog.hold(catalog.resolve("doc", kept.getNumber(), Duration.ZERO), LEASE);
+    beginPurge(catalog, "doc");
+    assertRefused("PLACEMENT_STALE", () -> rewriteInPart(catalog, later, anew));
 
-    assertThat(endPurge(catalog, "doc").getNext().getUploadId()).isEqualTo(sharing.getUploadId());
-    rewriteForPurge(catalog, sharing);
+    rewriteForPurge(catalog, later);
     assertThat(endPurge(catalog, "doc").getStage()).isEqualTo(Purge.Stage.ENDED);
     assertThat(catalog.uploadStates(List.of(first))).containsOnly(Upload.State.DELETED);
   }

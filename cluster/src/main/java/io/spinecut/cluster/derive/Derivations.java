@@ -85,8 +85,8 @@ public final class Derivations implements AutoCloseable {
               .anyMatch(it -> it.matches(document));
     }
 
-    boolean isDryRun() {
-      return recipe instanceof Updating update && update.mode() == Updating.Mode.DRY_RUN;
+    boolean takesTurn() {
+      return recipe instanceof Updating update ? update.takesTurn() : readsItsTarget();
     }
 
     boolean makesNoVersion() {
@@ -296,9 +296,7 @@ public final class Derivations implements AutoCloseable {
     Supplier<Derivation.Outcome> work = () -> Heap.within(() -> make(request, job));
     for (int tries = 1; ; tries++) {
       try {
-        return request.readsItsTarget() && !request.isDryRun()
-            ? job.assembly.inTurn(work)
-            : work.get();
+        return request.takesTurn() ? job.assembly.inTurn(work) : work.get();
       } catch (SpinecutException e) {
         if (!(request.recipe() instanceof Updating) || !e.code().equals("BASE_CHANGED")) {
           throw e;

@@ -2,6 +2,7 @@ package io.spinecut.cluster.derive;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.state.QueryVersions;
+import io.spinecut.cluster.ingest.PurgeRound;
 import io.spinecut.cluster.ingest.Revising;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.rounds.Inlet;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An update of a document's latest version. Its queries list the edits, one round sends each to its
@@ -39,15 +41,18 @@ public final class Updating implements Recipe {
   enum Mode {
     NEW_VERSION,
     DRY_RUN,
-    /** Gives the latest version new files. */
+    /** Gives a version new files. */
     PURGE
   }
 
   private final List<Query> listings;
   private final List<Object> identity;
   private final Mode mode;
+  private final @Nullable PurgeRound round;
 
-  private Updating(List<Query> listings, List<Object> identity, Mode mode) {
+  private Updating(
+      List<Query> listings, List<Object> identity, Mode mode, @Nullable PurgeRound round) {
+    this.round = round;
     this.listings = listings;
     this.identity = identity;
     this.mode = mode;
@@ -58,12 +63,13 @@ public final class Updating implements Recipe {
     this(
         new UpdateQuery(text, parameters).listings(),
         List.of("update", text, HexFormat.of().formatHex(parameters.bytes()), isDryRun),
-        isDryRun ? Mode.DRY_RUN : Mode.NEW_VERSION);
+        isDryRun ? Mode.DRY_RUN : Mode.NEW_VERSION,
+        null);
   }
 
   /** Changes nothing, but writes every chunk anew. */
-  public static Updating rewritingAll() {
-    return new Updating(List.of(), List.of("purge"), Mode.PURGE);
+  public static Updating rewritingAll(PurgeRound round) {
+    return new Updating(List.of(), List.of("purge"), Mode.PURGE, round);
   }
 
   @Override
@@ -74,6 +80,11 @@ public final class Updating implements Recipe {
   @Override
   public List<Query> queries() {
     return listings;
+  }
+
+  /** Whether it is lost if an append comes first, or is to keep one from coming. */
+  boolean takesTurn() {
+    return round == null ? mode == Mode.NEW_VERSION : round.takesTurn();
   }
 
   Mode mode() {
@@ -87,6 +98,9 @@ public final class Updating implements Recipe {
     Set<String> hints = new LinkedHashSet<>();
     try (target;
         var spool = new Spool(crew, SPOOL, base.chunkCount(), 0)) {
+      if (round != null && round.isDone(versions.own())) {
+        return new Derivation.Outcome(Origin.newBuilder(), List.of());
+      }
       var routing =
           Routing.newBuilder().setIndex(ByteString.copyFrom(NodeIndex.of(base).toBytes()));
       for (Query listing : listings) {
@@ -119,7 +133,9 @@ public final class Updating implements Recipe {
               edited,
               tasks -> {
                 crew.begin("checking", tasks.size());
-                return target.inspect(tasks, performer);
+                return round == null
+                    ? target.inspect(tasks, performer)
+                    : target.inspect(tasks, round, performer);
               });
       var origin =
           Origin.newBuilder()
@@ -129,8 +145,8 @@ public final class Updating implements Recipe {
       if (mode != Mode.DRY_RUN) {
         crew.begin("writing", plan.revisions().size());
       }
-      if (mode == Mode.PURGE) {
-        target.switchTo(plan, performer);
+      if (round != null) {
+        target.switchTo(plan, round, performer);
       } else if (mode == Mode.NEW_VERSION) {
         target.commit(plan, origin.build(), performer);
       }

@@ -58,6 +58,9 @@ final class Conversion {
   /** A note sends the whole placement to every coordinator, so a large one gets fewer. */
   private static final int GROUPS_PER_NOTE = 400;
 
+  /** The switch is one command, which has every group. Further chunks join the groups in turn. */
+  static final int MOST_GROUPS = 4_096;
+
   /** New chunks are expected to take at most this many times the space of the old. */
   private static final double GROWTH = 1.5;
 
@@ -108,14 +111,22 @@ final class Conversion {
 
   /** The group of each new chunk. It follows from their number, which a manifest tells. */
   private List<Integer> chunkGroups(int chunks) {
-    return old.getAppended()
-        ? IntStream.range(0, chunks).boxed().toList()
-        : old.getChunkGroupsList();
+    return old.getAppended() ? inTurn(chunks, mostGroups()) : old.getChunkGroupsList();
+  }
+
+  static List<Integer> inTurn(int chunks, int mostGroups) {
+    return IntStream.range(0, chunks).mapToObj(chunk -> chunk % mostGroups).toList();
+  }
+
+  /** A restore may have forgotten a switch of release 0.6.0, which gave each chunk a group. */
+  private int mostGroups() {
+    boolean hasMore = isRestored() && !found.like(Holdings.of(upload, MOST_GROUPS, 0)).isEmpty();
+    return hasMore ? Integer.MAX_VALUE : MOST_GROUPS;
   }
 
   private List<Pile> piles(int chunks, List<Group> homes) {
     List<Integer> chunkGroups = chunkGroups(chunks);
-    int groups = old.getAppended() ? Math.max(1, chunks) : old.getGroupsCount();
+    int groups = old.getAppended() ? Math.clamp(chunks, 1, mostGroups()) : old.getGroupsCount();
     List<Pile> piles =
         IntStream.range(0, groups)
             .mapToObj(group -> pile(group, homes.get(group % homes.size())))
@@ -253,12 +264,24 @@ final class Conversion {
         needed.merge(held.worker().getDiskId(), -held.bytes(), Long::sum);
       }
     }
+    if (Conventions.isPurged(upload)) {
+      requireRoomAnywhere(needed.values().stream().mapToLong(it -> (long) (it / GROWTH)).sum());
+      return;
+    }
     for (Member worker : found.workers()) {
       long bytes = needed.getOrDefault(worker.getDiskId(), 0L);
       if (bytes > found.freeBytes(worker)) {
         throw SpinecutException.unavailable(
             "DISK_FULL", worker.getId() + " needs " + bytes + " free bytes for the new files");
       }
+    }
+  }
+
+  /** A purge can't wait for one full worker, whose chunks go to others. */
+  private void requireRoomAnywhere(long bytes) {
+    if (bytes > found.workers().stream().mapToLong(it -> Math.max(0, found.freeBytes(it))).sum()) {
+      throw SpinecutException.unavailable(
+          "DISK_FULL", "the workers need " + bytes + " free bytes for the new files");
     }
   }
 
@@ -332,7 +355,7 @@ final class Conversion {
         Placement.newBuilder()
             .setUploadId(upload)
             .setChunkFormat(Backlog.formatOf(old, upload))
-            .setAppended(old.getAppended() && !Conventions.isPurged(upload))
+            .setAppended(old.getAppended() && !upload.equals(Conventions.purged(upload)))
             .addAllChunkGroups(chunkGroups(chunks.size()))
             .addAllGroups(groups)
             .build();

@@ -5,7 +5,6 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
-import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.RewriteRequest;
 import io.spinecut.cluster.storage.Backlog;
@@ -81,6 +80,13 @@ public final class Revising implements AutoCloseable {
     return Views.map(services.peers().concurrency().map(tasks, width(), inspection), Supplier::get);
   }
 
+  /** The same for a purge, whose earlier rounds may have run most of them. */
+  public List<byte[]> inspect(List<UpdateTask> tasks, PurgeRound round, Performer performer) {
+    return round
+        .chunks()
+        .inspect(tasks, stored, round.isRemembered(), it -> inspect(it, performer));
+  }
+
   /** Each new chunk goes to the disks of the one whose place it takes. */
   public void commit(Update plan, Origin origin, Performer performer) {
     List<List<Long>> homes = plan.revisions().stream().map(this::home).toList();
@@ -96,18 +102,26 @@ public final class Revising implements AutoCloseable {
    * For a purge's plan, which writes every chunk anew and changes nothing. The base switches to the
    * new files as it does to a compaction's, so a backup of the catalog from before finds them.
    */
-  public void switchTo(Update plan, Performer performer) {
+  public void switchTo(Update plan, PurgeRound round, Performer performer) {
     Version base = stored.version();
     Placement old = services.peers().view().placement(base);
     if (!old.getAppended()) {
       // Another coordinator was quicker, or an ingest has replaced the document.
       return;
     }
-    String purged = Conventions.purged(base.getUploadId());
+    var chunks =
+        new PurgedChunks(
+            stored,
+            plan,
+            round,
+            (task, number) ->
+                maker(task, RewriteRequest.newBuilder().setNumber(number).build(), performer));
     var found = ConvertedFiles.survey(services.peers(), List.of(old));
-    var conversion = new Conversion(services, manifests, base, old, purged, found, () -> false);
+    var conversion =
+        new Conversion(services, manifests, base, old, chunks.upload(), found, () -> false);
     if (!conversion.adopt()) {
-      var _ = conversion.run(new PurgedChunks(stored, plan, makers(plan, performer)));
+      var _ = conversion.run(chunks);
+      chunks.remember(services.peers().catalog());
     }
   }
 

@@ -113,6 +113,7 @@ final class PurgeJob {
               ? SpinecutException.unavailable("SHUTTING_DOWN", "this coordinator is stopping")
               : e);
     } finally {
+      rewrites.forget();
       onEnd.run();
     }
   }
@@ -121,6 +122,7 @@ final class PurgeJob {
     if (hasLease) {
       hasLease = lease.acquire();
     }
+    rewrites.holdChunks();
   }
 
   private Optional<Purger.Done> persist() {
@@ -170,6 +172,7 @@ final class PurgeJob {
       switch (purge.getStage()) {
         case REWRITING -> rewrite(purge);
         case FILES -> {
+          rewrites.forget();
           leftovers.giveUpForgotten(purge);
           var _ = awaitNodes(purge);
           step.setFilesGone(revision);

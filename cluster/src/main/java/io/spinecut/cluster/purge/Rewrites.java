@@ -7,17 +7,32 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.derive.Derivations;
 import io.spinecut.cluster.derive.Updating;
 import io.spinecut.cluster.ingest.Delivery;
+import io.spinecut.cluster.ingest.PurgeRound;
+import io.spinecut.cluster.ingest.RewrittenChunks;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.OptionalLong;
 
-/** Has the versions that one purge keeps written anew, one in each round. */
+/**
+ * Has the versions that one purge keeps written anew, one in each round. The first writes every
+ * chunk, while appends go on. The later ones write only what those have changed, and one of them
+ * takes a turn among the appends, so that all which follow it start from the new files.
+ */
 final class Rewrites {
   /** No token can have this name. */
   private static final String USER = "(purges)";
 
+  /** After a round this short, the next has so little to catch up on that appends can wait. */
+  private static final Duration SHORT = Duration.ofSeconds(10);
+
+  /** They wait after so many rounds in any case. */
+  private static final int MOST_ROUNDS_WITHOUT_TURN = 3;
+
   private final Catalog catalog;
   private final Derivations derivations;
+  private final RewrittenChunks chunks = new RewrittenChunks();
+  private int rounds;
+  private boolean wasShort;
 
   Rewrites(Catalog catalog, Derivations derivations) {
     this.catalog = catalog;
@@ -28,6 +43,10 @@ final class Rewrites {
     Version next = purge.getNext();
     boolean isLatest = purge.getNextIsLatest();
     boolean isKept = next.getNumber() == purge.getKeptVersion();
+    boolean takesTurn = isLatest && !isKept && (wasShort || rounds >= MOST_ROUNDS_WITHOUT_TURN);
+    var round =
+        new PurgeRound(
+            next.getUploadId(), purge.getKeptVersion(), takesTurn, isKept || isLatest, chunks);
     var request =
         new Derivations.Request(
             USER,
@@ -38,11 +57,14 @@ final class Rewrites {
             purge.getDocument(),
             isLatest && !isKept ? Conventions.LATEST : next.getNumber(),
             OptionalLong.empty(),
-            Updating.rewritingAll(),
+            Updating.rewritingAll(round),
             Delivery.direct(),
             () -> {});
+    long start = System.nanoTime();
     try {
       var _ = derivations.submit(request, Duration.ZERO);
+      rounds++;
+      wasShort = System.nanoTime() - start < SHORT.toNanos();
     } catch (SpinecutException e) {
       // Another coordinator may have been quicker, another purge begun, or the version removed.
       Purge now = catalog.purge(PurgeJob.on(purge.getDocument()).build());
@@ -53,5 +75,14 @@ final class Rewrites {
         throw e;
       }
     }
+  }
+
+  /** Keeps the chunks that later rounds will share. Call it every few seconds. */
+  void holdChunks() {
+    chunks.hold(catalog);
+  }
+
+  void forget() {
+    chunks.clear();
   }
 }

@@ -65,6 +65,11 @@ public final class Manifest implements IndexedLayout {
           : this;
     }
 
+    /** The same content in another place. */
+    public StoredChunk at(String otherSegment, int otherNumber) {
+      return new StoredChunk(otherSegment, otherNumber, bytes, cost, checksum);
+    }
+
     public static StoredChunk own(int number, ChunkReport report) {
       return new StoredChunk(OWN_SEGMENT, number, report.bytes(), report.cost, report.checksum());
     }
@@ -123,12 +128,13 @@ public final class Manifest implements IndexedLayout {
 
   /** The same, once the segments that it shares have other IDs. */
   public Manifest withSegments(UnaryOperator<String> renamed) {
-    UnaryOperator<StoredChunk> moved =
-        it -> new StoredChunk(renamed.apply(it.segment), it.number, it.bytes, it.cost, it.checksum);
-    return new Manifest(
-        this,
-        census,
-        chunks.stream().map(it -> it.segment.equals(OWN_SEGMENT) ? it : moved.apply(it)).toList());
+    return withChunks(
+        it -> it.segment.equals(OWN_SEGMENT) ? it : it.at(renamed.apply(it.segment), it.number));
+  }
+
+  /** The same, with its chunks in other places. */
+  public Manifest withChunks(UnaryOperator<StoredChunk> moved) {
+    return new Manifest(this, census, chunks.stream().map(moved).toList());
   }
 
   public CsvColumns csvColumns() {

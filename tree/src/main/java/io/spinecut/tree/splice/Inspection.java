@@ -59,6 +59,14 @@ record Inspection(int chunk, List<Inspection.Subject> pieces, Census listing, Ed
   }
 
   @Override
+  public String identity(IntFunction<String> files) {
+    return pieces.stream()
+        .map(it -> Stretch.identities(it.stretches, files) + " " + it.depth)
+        .toList()
+        .toString();
+  }
+
+  @Override
   public byte[] run(
       IntFunction<? extends Chunk> chunks,
       IntFunction<Edits> edits,

@@ -91,6 +91,13 @@ record Revision(Rewrite rewrite, List<Revision.Joint> joints, Census listing, Ed
   }
 
   @Override
+  public String identity(IntFunction<String> files) {
+    return rewrite.passages().stream().map(it -> Stretch.identities(it, files)).toList()
+        + " "
+        + joints;
+  }
+
+  @Override
   public byte[] toBytes() {
     var out = new ByteWriter();
     out.writeBoolean(true);

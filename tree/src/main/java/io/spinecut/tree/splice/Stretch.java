@@ -2,6 +2,8 @@ package io.spinecut.tree.splice;
 
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
+import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * A range of one piece's <i>tour</i>. That has a step for each open and each close of a node, in
@@ -18,6 +20,14 @@ public record Stretch(int chunk, int slot, long from, long to) {
   /** The same for all stretches of one piece. */
   long piece() {
     return (long) chunk << Integer.SIZE | slot;
+  }
+
+  String identity(IntFunction<String> files) {
+    return files.apply(chunk) + " " + slot + " " + from + " " + to;
+  }
+
+  static List<String> identities(List<Stretch> stretches, IntFunction<String> files) {
+    return stretches.stream().map(it -> it.identity(files)).toList();
   }
 
   void write(ByteWriter out) {

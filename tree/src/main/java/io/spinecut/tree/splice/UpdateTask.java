@@ -25,6 +25,14 @@ public sealed interface UpdateTask permits Inspection, Revision {
       OutputStream out,
       Runnable pause);
 
+  /**
+   * Two tasks without edits that have the same identity make the same chunk, and find the same ends
+   * and depths. Only the names that they count by may differ.
+   *
+   * @param files gives each chunk a name that it has in every version
+   */
+  String identity(IntFunction<String> files);
+
   byte[] toBytes();
 
   static UpdateTask fromBytes(byte[] bytes) {

@@ -484,6 +484,7 @@ public final class CatalogState {
       }
       case GET_UPLOAD_STATES -> addUploadStates(command, result);
       case CONVERT -> {
+        purges.checkSwitch(command.getConvert());
         result.addVersions(documents.convert(command.getConvert()));
         purges.followSwitch(result.getVersions(0));
         projections.follow(result.getVersions(0));

@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -360,12 +361,30 @@ final class Purges {
     return purges.get(name).filter(it -> it.getStage() == Purge.Stage.REWRITING);
   }
 
+  /** An earlier purge's late rewrite may share what the last one erases. */
+  void checkSwitch(Command.Convert request) {
+    if (timeline.isFormat8() && Documents.isPurgeRewrite(request)) {
+      documents.checkKept(request.getSharedList());
+      for (String segment : request.getSharedList()) {
+        Upload shared = uploads.existing(segment);
+        if (!Conventions.isPurged(segment)
+            || purges
+                .get(shared.getDocument())
+                .filter(it -> it.hasKeptVersion() && mustGo(shared, it))
+                .isPresent()) {
+          throw SpinecutException.unavailable(
+              "PLACEMENT_STALE", "A purge's rewrite names files that are to be erased.");
+        }
+      }
+    }
+  }
+
   /** After a switch to new files. Were the cut a later command, an append could come first. */
   void followSwitch(Version switched) {
     rewriting(switched.getDocument())
         .filter(it -> !it.getOvertaken())
         .ifPresent(purge -> {
-          unpurged.followSwitch(switched.getUploadId(), purge);
+          unpurged.followSwitch(switched.getUploadId());
           save(cutIfSeparate(purge.toBuilder()));
         });
   }
@@ -442,13 +461,12 @@ final class Purges {
     return page.getNext();
   }
 
-  /** Whether the files of a removed version are taken from those who still read them. */
-  private boolean mustGo(Upload removed, Purge purge) {
-    if (!purge.hasKeptVersion() || ProjectionName.isHidden(removed.getDocument())) {
-      return removed.getVersion().getCommittedRevision() < purge.getCutRevision();
+  /** Whether a version's files go, even from those who still read them. */
+  private boolean mustGo(Upload upload, Purge purge) {
+    if (!purge.hasKeptVersion() || ProjectionName.isHidden(upload.getDocument())) {
+      return upload.getVersion().getCommittedRevision() < purge.getCutRevision();
     }
-    return UnpurgedVersions.erases(purge, removed.getVersion())
-        || unpurged.contains(removed, purge);
+    return UnpurgedVersions.erases(purge, upload.getVersion()) || unpurged.contains(upload, purge);
   }
 
   /** Another document's refused upload may have been made from this one. */

@@ -63,21 +63,12 @@ final class UnpurgedVersions {
     }
   }
 
-  /** An earlier purge's late rewrite may share what this one erases, and then doesn't count. */
-  void followSwitch(String uploadId, Purge purge) {
+  /** A compaction goes on from the old files, and so stays what they were. */
+  void followSwitch(String uploadId) {
     Upload upload = uploads.get(uploadId).orElseThrow();
-    if (upload.getUnpurged()
-        && Conventions.isPurged(uploadId)
-        && documents.sharedBy(uploadId).stream().allMatch(id -> isClean(id, purge))) {
+    if (upload.getUnpurged() && Conventions.isPurged(uploadId)) {
       uploads.put(upload.toBuilder().clearUnpurged().build(), uploadId);
     }
-  }
-
-  private boolean isClean(String segment, Purge purge) {
-    Upload upload = uploads.get(segment).orElseThrow();
-    return Conventions.isPurged(segment)
-        && !erases(purge, upload.getVersion())
-        && !contains(upload, purge);
   }
 
   boolean isEmpty(String document) {
