@@ -4,7 +4,9 @@ import base64
 import json
 import os
 import re
+import stat
 import uuid
+import warnings
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -12,16 +14,18 @@ from urllib.parse import quote
 
 from .answers import Json
 from .coordinator import Request
+from .errors import SpinecutError
 from .failover import Failover
 
 _NAME = r"[0-9A-Za-z][0-9A-Za-z.-]*"
 _PATH = rf"(backups|pending|files)/({_NAME})?"
+_CALL_OFF_PATIENCE_SECONDS = 10.0
 
 
 class BackupTarget:
     """The backups in one folder or under one s3:// prefix. `backup` is an ID; none is the newest.
 
-    A call that is broken off copies only what is left when it is made again.
+    A call that is broken off copies only what is left when it is made again. Ctrl-C calls it off.
     """
 
     def __init__(
@@ -60,6 +64,24 @@ class BackupTarget:
         body["target"] = "client" if self._is_folder else self._target
         headers = {"Content-Type": "application/json", "Idempotency-Key": str(uuid.uuid4())}
         request = Request("POST", path + "?wait=1000", headers, lambda: json.dumps(body).encode())
+        try:
+            return self._repeat(request, body)
+        except SpinecutError:
+            raise
+        except BaseException:
+            body.pop("answers", None)
+            body["cancel"] = True
+            self._call_off(request)
+            raise
+
+    def _call_off(self, request: Request) -> None:
+        try:
+            if self._cluster.send(request, _CALL_OFF_PATIENCE_SECONDS)["state"] == "done":
+                warnings.warn("too late to call it off: it is done")
+        except SpinecutError as error:
+            warnings.warn(f"could not call it off, but it stops without this call: {error}")
+
+    def _repeat(self, request: Request, body: Json) -> Json:
         deadlines: dict[str, float] = {}
         furthest = 0
         while "progress" in (reply := self._cluster.send(request, deadlines=deadlines)):
@@ -87,7 +109,7 @@ def _take(root: Path, step: Json) -> bytes:
     file = _resolve(root, step["path"])
     if step["action"] == "list":
         folder, start = step["path"].split("/")
-        return _list(root / folder, start)
+        return _list(root / folder, start, step.get("after", ""), step.get("limit"))
     if step["action"] == "read":
         with file.open("rb") as source:
             source.seek(step["offset"])
@@ -109,23 +131,29 @@ def _resolve(root: Path, path: str) -> Path:
     return root / path
 
 
-def _list(folder: Path, start: str) -> bytes:
-    lines = []
-    with os.scandir(folder) as entries:
-        for entry in entries:
-            if entry.name.startswith(start) and re.fullmatch(_NAME, entry.name):
-                with suppress(FileNotFoundError):
-                    if entry.is_file():
-                        lines.append(f"{entry.name} {entry.stat().st_size}\n")
+def _list(folder: Path, start: str, after: str, limit: int | None) -> bytes:
+    names = (name for name in os.listdir(folder) if name.startswith(start) and name > after)
+    lines: list[str] = []
+    for name in sorted(name for name in names if re.fullmatch(_NAME, name)):
+        if len(lines) == limit:
+            break
+        with suppress(FileNotFoundError):
+            if stat.S_ISREG((status := (folder / name).stat()).st_mode):
+                lines.append(f"{name} {status.st_size}\n")
     return "".join(lines).encode()
+
+
+def _make(folder: Path) -> None:
+    """Syncs only the folders that get a new entry. Those above may not be readable."""
+    if not folder.is_dir():
+        _make(folder.parent)
+        folder.mkdir(mode=0o700, exist_ok=True)
+        _sync(folder.parent)
 
 
 def _write(file: Path, temporary: Path, step: Json) -> None:
     """Only a first block makes the temporary file, so a late repeat of another leaves no gap."""
-    if not file.parent.is_dir():
-        file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        _sync(file.parent / "..")
-        _sync(file.parent / "../..")
+    _make(file.parent)
     if step["offset"] == 0:
         temporary.touch()
     with temporary.open("r+b") as out:

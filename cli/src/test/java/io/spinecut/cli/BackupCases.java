@@ -197,6 +197,28 @@ abstract class BackupCases {
   }
 
   @Test
+  void anotherClustersBackupsAreNeitherCountedNorDropped() throws IOException {
+    StorageRig first = cluster(3);
+    ingest(first, upload("a", "<r/>"));
+    ingest(first, upload("b", "<r/>"));
+    String whole = backups(first).take(1).id();
+    StorageRig inPart = cluster(3);
+    backups(inPart).restoreDocument("a", null);
+    backups(inPart).take(1);
+    String newest = backups(inPart).take(1).id();
+    assertThat(backups(first).list()).containsExactly(whole, newest);
+    assertThat(backups(first).take(2).backups()).hasSize(3);
+    assertThat(backups(first).verify(whole).documents()).isEqualTo(2);
+    assertThat(backups(first).verify(newest).documents()).isOne();
+  }
+
+  @Test
+  void aRestoreNeedsAnAdmin() throws IOException {
+    BackupTarget target = cluster(3).client(StorageRig.TOKEN).backups(target());
+    assertRefused("ROLE_TOO_WEAK", "admin", () -> target.restoreDocument("log", null));
+  }
+
+  @Test
   void aDamagedOrIncompleteBackupIsRefusedByTheFilesName() throws IOException {
     StorageRig rig = cluster(3);
     ingest(rig, upload("a", records(0, 10)));

@@ -10,14 +10,17 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** Takes the steps that a coordinator asks for in a folder of backups, and none outside it. */
@@ -33,7 +36,7 @@ record BackupFolder(Path root) {
     try {
       return Optional.of(
           switch (step.text("action")) {
-            case "list" -> list(path);
+            case "list" -> list(path, step);
             case "read" ->
                 read(file, step.number("offset"), Math.toIntExact(step.number("length")));
             case "write" -> write(file, step);
@@ -52,20 +55,41 @@ record BackupFolder(Path root) {
     return root.resolve(path);
   }
 
-  private byte[] list(String path) throws IOException {
+  /** A file that can't be examined is an error, since a shorter list would pass for the truth. */
+  private byte[] list(String path, JsonObject step) throws IOException {
     int slash = path.indexOf('/');
-    var lines = new StringBuilder();
+    String after = step.has("after") ? step.text("after") : "";
+    long limit = step.has("limit") ? step.number("limit") : Long.MAX_VALUE;
+    var first = new TreeMap<String, Long>();
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(
             root.resolve(path.substring(0, slash)), path.substring(slash + 1) + "*")) {
       for (Path file : files) {
         String name = file.getFileName().toString();
-        if (NAME.matcher(name).matches() && Files.isRegularFile(file)) {
-          lines.append(name).append(' ').append(file.toFile().length()).append('\n');
+        boolean fits = first.size() < limit || name.compareTo(first.lastKey()) < 0;
+        if (fits && name.compareTo(after) > 0 && NAME.matcher(name).matches()) {
+          length(file).ifPresent(length -> first.put(name, length));
+        }
+        if (first.size() > limit) {
+          first.pollLastEntry();
         }
       }
+    } catch (DirectoryIteratorException e) {
+      throw new IOException(e.getCause());
     }
+    var lines = new StringBuilder();
+    first.forEach((name, length) -> lines.append(name).append(' ').append(length).append('\n'));
     return lines.toString().getBytes(US_ASCII);
+  }
+
+  private static Optional<Long> length(Path file) throws IOException {
+    try {
+      return Optional.of(Files.readAttributes(file, BasicFileAttributes.class))
+          .filter(BasicFileAttributes::isRegularFile)
+          .map(BasicFileAttributes::size);
+    } catch (NoSuchFileException deletedMeanwhile) {
+      return Optional.empty();
+    }
   }
 
   private static byte[] read(Path file, long offset, int length) throws IOException {
@@ -81,13 +105,7 @@ record BackupFolder(Path root) {
     Path folder = file.toAbsolutePath().resolveSibling("");
     long offset = step.number("offset");
     boolean isLast = step.flag("last");
-    if (!Files.isDirectory(folder)) {
-      Files.createDirectories(
-          folder,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-      sync(root);
-      sync(root.resolve(".."));
-    }
+    make(folder);
     try (FileChannel channel =
         offset == 0
             ? FileChannel.open(temporary, WRITE, CREATE)
@@ -106,6 +124,18 @@ record BackupFolder(Path root) {
       sync(folder);
     }
     return DONE;
+  }
+
+  /** It syncs only the folders that get a new entry. Those above may not be readable. */
+  private static void make(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = folder.resolveSibling("");
+      make(parent);
+      Files.createDirectories(
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      sync(parent);
+    }
   }
 
   private static byte[] delete(Path file) throws IOException {

@@ -3,21 +3,29 @@ package io.spinecut.client;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The backups in one folder or under one {@code s3://} prefix. A call that is broken off copies
- * only what is left when it is made again. A folder that can't be read or written throws {@link
- * UncheckedIOException}.
+ * only what is left when it is made again. One that ends with an exception of the caller's own is
+ * called off. A folder that can't be read or written throws {@link UncheckedIOException}.
  */
 public final class BackupTarget {
   /** The stage is {@code listing}, {@code copying}, {@code reading} or a short last one. */
   public record Progress(String stage, long doneBytes, long totalBytes) {}
+
+  private static final Duration CALL_OFF_PATIENCE = Duration.ofSeconds(10);
+
+  /** The request that calls off each call that is running. */
+  private final Set<Request> callOffs = ConcurrentHashMap.newKeySet();
 
   private final Transport transport;
   private final String target;
@@ -65,6 +73,23 @@ public final class BackupTarget {
     return run(new Request("POST", "documents", document, "restore"), "backup", backup);
   }
 
+  /**
+   * Calls off what other threads are running through this object. They get {@code CALLED_OFF}.
+   *
+   * @return false if some of it was done already
+   */
+  public boolean callOff() {
+    return List.copyOf(callOffs).stream().map(this::callOff).reduce(true, Boolean::logicalAnd);
+  }
+
+  private boolean callOff(Request request) {
+    return transport
+        .withPatience(CALL_OFF_PATIENCE)
+        .call(request)
+        .text("state")
+        .equals("cancelled");
+  }
+
   private BackupSummary run(Request request, String option, @Nullable Object value) {
     Map<String, Object> body = new HashMap<>();
     body.put("target", isFolder() ? "client" : target);
@@ -72,6 +97,27 @@ public final class BackupTarget {
       body.put(option, value);
     }
     request.header("Idempotency-Key", Ids.next()).parameter("wait", SpinecutClient.WAIT_MILLIS);
+    Map<String, Object> cancelling = new HashMap<>(body);
+    cancelling.put("cancel", true);
+    Request callOff = request.copy().json(cancelling);
+    callOffs.add(callOff);
+    try {
+      return repeat(request, body);
+    } catch (ApiException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      try {
+        var _ = callOff(callOff);
+      } catch (ApiException unreached) {
+        e.addSuppressed(unreached);
+      }
+      throw e;
+    } finally {
+      callOffs.remove(callOff);
+    }
+  }
+
+  private BackupSummary repeat(Request request, Map<String, Object> body) {
     Map<String, Long> errorNanos = new HashMap<>();
     long furthest = 0;
     while (true) {

@@ -3,6 +3,7 @@ package io.spinecut.cli.command;
 import io.spinecut.cli.output.Counts;
 import io.spinecut.cli.output.Meter;
 import io.spinecut.cli.output.Terminal;
+import io.spinecut.client.ApiException;
 import io.spinecut.client.BackupSummary;
 import io.spinecut.client.BackupTarget;
 import java.io.IOException;
@@ -26,16 +27,32 @@ abstract class BackupTargetCommand extends ClientCommand {
     super(terminal);
   }
 
-  /** Does the work under a progress bar. */
+  /** Does the work under a progress bar, and calls it off on Ctrl-C. */
   final <T> T onTarget(Function<BackupTarget, T> work) throws IOException {
     try (Meter meter = Meter.ofBytes(terminal)) {
-      return work.apply(
+      BackupTarget backups =
           client()
               .backups(target)
               .withProgress(
-                  it -> meter.update(it.doneBytes(), Math.max(1, it.totalBytes()), it.stage())));
+                  it -> meter.update(it.doneBytes(), Math.max(1, it.totalBytes()), it.stage()));
+      Runnable callOff =
+          () -> {
+            meter.close();
+            terminal.err().println("spinecut: " + callOff(backups));
+          };
+      try (var _ = new OnSignal(callOff)) {
+        return work.apply(backups);
+      }
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    }
+  }
+
+  private static String callOff(BackupTarget backups) {
+    try {
+      return backups.callOff() ? "called off" : "too late to call it off: it is done";
+    } catch (ApiException e) {
+      return "could not call it off: " + e.getMessage() + ". It stops without this command";
     }
   }
 

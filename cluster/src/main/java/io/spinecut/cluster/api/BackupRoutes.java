@@ -9,6 +9,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.backup.Backups;
 import io.spinecut.cluster.backup.FolderStep;
+import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.tree.error.SpinecutException;
@@ -17,6 +18,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Takes, lists, verifies and restores backups. */
 public final class BackupRoutes {
@@ -26,10 +28,13 @@ public final class BackupRoutes {
   private static final String BACKUPS = "/v1/backups";
   private static final String TARGET = "target";
   private static final String BACKUP = "backup";
+  private static final String CANCEL = "cancel";
 
   private final Backups backups;
+  private final Tickets tickets;
 
-  public BackupRoutes(Backups backups) {
+  public BackupRoutes(Backups backups, Tickets tickets) {
+    this.tickets = tickets;
     this.backups = backups;
   }
 
@@ -42,28 +47,28 @@ public final class BackupRoutes {
   }
 
   private void take(Context context, Caller caller) throws IOException {
-    JsonNode body = Requests.body(context, TARGET, "keep", ANSWERS);
+    JsonNode body = Requests.body(context, TARGET, "keep", ANSWERS, CANCEL);
     int keep = (int) Requests.number(body, "keep", 1, Integer.MAX_VALUE).orElse(0);
     Guard.audit(context, "keep", keep);
     submit(context, caller, body, new Backups.Take(keep));
   }
 
   private void list(Context context, Caller caller) throws IOException {
-    submit(context, caller, Requests.body(context, TARGET, ANSWERS), new Backups.ListAll());
+    submit(context, caller, Requests.body(context, TARGET, ANSWERS, CANCEL), new Backups.ListAll());
   }
 
   private void verify(Context context, Caller caller) throws IOException {
-    JsonNode body = Requests.body(context, TARGET, BACKUP, ANSWERS);
+    JsonNode body = Requests.body(context, TARGET, BACKUP, ANSWERS, CANCEL);
     submit(context, caller, body, new Backups.Verify(backup(body)));
   }
 
   private void restoreAll(Context context, Caller caller) throws IOException {
-    JsonNode body = Requests.body(context, TARGET, BACKUP, ANSWERS);
+    JsonNode body = Requests.body(context, TARGET, BACKUP, ANSWERS, CANCEL);
     submit(context, caller, body, new Backups.RestoreAll(backup(body)));
   }
 
   private void restoreOne(Context context, Caller caller) throws IOException {
-    JsonNode body = Requests.body(context, TARGET, BACKUP, ANSWERS);
+    JsonNode body = Requests.body(context, TARGET, BACKUP, ANSWERS, CANCEL);
     String document = Requests.documentToStore(context.pathParam("name"), caller);
     Guard.audit(context, "document", document);
     submit(context, caller, body, new Backups.RestoreOne(backup(body), document));
@@ -86,9 +91,23 @@ public final class BackupRoutes {
     var request =
         new Backups.Request(
             caller.user(), Requests.name("an Idempotency-Key", key), target, action);
+    if (isCancelled(body)) {
+      Guard.audit(context, CANCEL, true);
+      ObjectNode reply =
+          Json.object().put("state", backups.callOff(request) ? "cancelled" : "done");
+      reply.putArray("backups");
+      Json.reply(context, 200, reply);
+      return;
+    }
+    var waiter =
+        new Backups.Waiter() {
+          @Override
+          public <T> T carryOut(Function<Catalog, T> change) {
+            return tickets.carryOut(context, change);
+          }
+        };
     Backups.State state =
-        backups.submit(
-            request, answers(body), Guard.tokenCheck(context), QueryRoutes.waitOf(context));
+        backups.submit(request, answers(body), waiter, QueryRoutes.waitOf(context));
     Guard.audit(context, TARGET, target);
     switch (state) {
       case Backups.Running running -> Json.reply(context, 202, json(running));
@@ -97,6 +116,13 @@ public final class BackupRoutes {
         Json.reply(context, 200, json(summary));
       }
     }
+  }
+
+  private static boolean isCancelled(JsonNode body) {
+    if (body.hasNonNull(CANCEL) && !body.get(CANCEL).isBoolean()) {
+      throw bad("'cancel' is true or false");
+    }
+    return body.path(CANCEL).booleanValue();
   }
 
   private static Map<String, Optional<ByteString>> answers(JsonNode body) {
@@ -141,7 +167,10 @@ public final class BackupRoutes {
 
   private static ObjectNode json(FolderStep step) {
     return switch (step) {
-      case FolderStep.ListFiles list -> step("list", list.folder() + "/" + list.start());
+      case FolderStep.ListFiles list ->
+          step("list", list.folder() + "/" + list.start())
+              .put("after", list.after())
+              .put("limit", list.limit());
       case FolderStep.Read read ->
           step("read", read.path()).put("offset", read.offset()).put("length", read.length());
       case FolderStep.Write write ->

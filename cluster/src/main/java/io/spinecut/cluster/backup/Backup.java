@@ -1,101 +1,156 @@
 package io.spinecut.cluster.backup;
 
 import static io.spinecut.cluster.backup.Layout.BACKUPS;
-import static io.spinecut.cluster.backup.Layout.FILES;
 import static io.spinecut.cluster.backup.Layout.PENDING;
 
-import io.spinecut.cluster.backup.proto.BackupIndex;
+import com.google.common.collect.Iterables;
+import io.spinecut.cluster.catalog.proto.BackupJob;
+import io.spinecut.cluster.catalog.proto.BackupJobReply;
+import io.spinecut.cluster.catalog.proto.RecentBackups;
+import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
- * Takes one backup, and drops older ones. Several may run on a repository without a lock.
- *
- * <p>Each first writes its index as pending, which keeps its files from being deleted. A drop
- * deletes the pending indexes that are older than its own backup, and only then reads the rest. So
- * a backup is whole if its pending index is still there once the final one is written.
+ * One attempt to take a backup. It writes its index as pending, which keeps its files from {@link
+ * Pruning}, and copies those. Then the catalog makes it the one backup of its key. From there on
+ * any attempt can list it, and none takes another.
  *
  * @param width how many files to copy at once
  */
-record Backup(Peers peers, Manifests manifests, Repository repository, Job job, int width) {
+record Backup(
+    Peers peers, Manifests manifests, Layout layout, Job job, Attempt attempt, int width) {
   /**
-   * @param tag the same for each copy of a request, so that those make one backup
-   * @param keep how many backups to leave, or 0 for all
+   * @param keep how many of this cluster's backups to leave, or 0 for all
    */
-  Backups.Summary take(String tag, int keep) {
-    var layout = new Layout(repository);
-    NavigableMap<String, Long> whole = layout.indexes(BACKUPS);
+  Backups.Summary take(int keep) {
     var copied = new AtomicLong();
-    BackupIndex index =
-        whole.keySet().stream()
-            .filter(id -> id.endsWith(tag))
-            .findFirst()
-            .map(layout::choose)
-            .orElseGet(() -> write(layout, whole, tag, copied));
-    if (keep > 0) {
-      dropOlder(layout, index.getId(), keep);
+    BackupJob known = attempt.begun().getJob();
+    try (Index index =
+        known.hasSummary() ? resume(known.getSummary().getBackup()) : write(keep > 0, copied)) {
+      if (!attempt.isDone()) {
+        layout.delete(PENDING, index.id);
+        if (keep > 0) {
+          new Pruning(peers, layout, job, attempt, width).dropOlder(index, keep);
+        }
+        attempt.finish();
+      }
+      NavigableSet<String> whole = layout.indexes(BACKUPS);
+      whole.add(index.id);
+      return Backups.Summary.of(index.summary(), copied.get(), whole);
     }
-    return Backups.Summary.of(
-        index.getId(), index.getDocumentsList(), copied.get(), layout.indexes(BACKUPS).keySet());
   }
 
-  private BackupIndex write(
-      Layout layout, NavigableMap<String, Long> whole, String tag, AtomicLong copied) {
-    String id = Layout.nextId(whole, Instant.now(), tag);
-    try (var snapshot = new Snapshot(peers, manifests)) {
-      BackupIndex index = whileStored(snapshot::take).setId(id).build();
-      if (index.getDocumentsCount() == 0 && !whole.isEmpty()) {
-        throw new SpinecutException(
-            SpinecutException.Kind.CONFLICT,
-            "NOTHING_TO_BACK_UP",
-            "This cluster has no documents, and its backup would take the place of the newest there. Restore first, or choose another target.");
-      }
-      byte[] content = IndexFile.toBytes(index);
-      repository.write(PENDING + "/" + id, content);
-      // A newer one's drop may have read the pending indexes before this one.
-      if (layout.indexes(BACKUPS).higherKey(id) != null) {
-        throw overtaken();
-      }
-      copy(layout, snapshot, Layout.entries(index.getDocumentsList()), copied);
-      requirePending(layout, id);
-      repository.write(BACKUPS + "/" + id, content);
-      if (!layout.indexes(PENDING).containsKey(id)) {
-        repository.delete(BACKUPS + "/" + id);
-        throw overtaken();
-      }
-      repository.delete(PENDING + "/" + id);
+  private Index resume(String id) {
+    Index index =
+        layout
+            .find(id)
+            .orElseThrow(() ->
+                Refusals.notFound(
+                    "NO_SUCH_BACKUP",
+                    "This key has made backup %s, which isn't there. Use a new key."
+                        .formatted(id)));
+    return closingOnFailure(
+        index,
+        () -> {
+          layout.requirePresent(index.segments());
+          if (!layout.exists(BACKUPS, id)) {
+            layout.write(BACKUPS, index);
+          }
+        });
+  }
+
+  private Index write(boolean drops, AtomicLong copied) {
+    NavigableSet<String> whole = layout.indexes(BACKUPS);
+    NavigableSet<String> earlier = new TreeSet<>(whole);
+    earlier.addAll(layout.indexes(PENDING));
+    earlier.addAll(committed(attempt.begun()));
+    var index = new Index(Layout.nextId(earlier, Instant.now()));
+    index.earlier.addAll(drops ? earlier : List.of());
+    return closingOnFailure(
+        index,
+        () -> {
+          List<String> before = committed(attempt.take(it -> it.setAnnounce(index.id)));
+          try (var snapshot = new Snapshot(peers, manifests)) {
+            whileStored(() -> snapshot.describeIn(index));
+            if (index.documents.isEmpty() && !whole.isEmpty()) {
+              throw Refusals.conflict(
+                  "NOTHING_TO_BACK_UP",
+                  "This cluster has no documents, and its backup would take the place of the newest there. Restore first, or choose another target.");
+            }
+            layout.write(PENDING, index);
+            requireNoNewer(before);
+            BackupJob.Summary summary = index.summary();
+            copy(index, snapshot, summary.getBytes(), copied);
+            requireWhole(index);
+            var _ = attempt.takeWhileAwaited(it -> it.setDecide(summary));
+          }
+          layout.write(BACKUPS, index);
+        });
+  }
+
+  private static Index closingOnFailure(Index index, Runnable work) {
+    try {
+      work.run();
       return index;
+    } catch (RuntimeException e) {
+      index.close();
+      throw e;
     }
   }
 
-  private void copy(Layout layout, Snapshot snapshot, List<Layout.Entry> all, AtomicLong copied) {
-    Map<String, Long> present = layout.files();
-    job.begin("copying", Backups.bytes(all));
-    peers
-        .concurrency()
-        .map(
-            all,
-            width,
-            entry -> {
-              long length = entry.file().length();
-              if (present.getOrDefault(entry.name(), -1L) != length) {
-                repository.save(
-                    entry.path(), entry.file(), whileStored(() -> snapshot.sources(entry)));
-                copied.addAndGet(length);
-              }
-              job.advance(length);
-              return entry;
-            });
+  private static List<String> committed(BackupJobReply reply) {
+    return reply.getRecent().getEntriesList().stream()
+        .filter(RecentBackups.Entry::getCommitted)
+        .map(RecentBackups.Entry::getId)
+        .toList();
+  }
+
+  /** One that was committed meanwhile may be dropping files without having seen this index. */
+  private void requireNoNewer(List<String> before) {
+    for (String id : committed(attempt.take(it -> it))) {
+      if (!before.contains(id) && (layout.exists(PENDING, id) || layout.exists(BACKUPS, id))) {
+        throw overtaken("another backup was finished there first");
+      }
+    }
+  }
+
+  private void copy(Index index, Snapshot snapshot, long bytes, AtomicLong copied) {
+    Fingerprints present = layout.files();
+    job.begin("copying", bytes);
+    for (var part : Iterables.partition(Layout.entries(index.segments()), Layout.FILES_AT_ONCE)) {
+      peers
+          .concurrency()
+          .map(
+              part,
+              width,
+              entry -> {
+                job.requireWanted();
+                if (!entry.isIn(present)) {
+                  var sources = whileStored(() -> snapshot.sources(entry));
+                  layout.repository().save(entry.path(), entry.file(), sources);
+                  copied.addAndGet(entry.file().length());
+                }
+                job.advance(entry.file().length());
+                return entry;
+              });
+    }
+  }
+
+  /** A file that was there when the copy began may have gone since. */
+  private void requireWhole(Index index) {
+    try {
+      layout.requirePresent(index.segments());
+    } catch (SpinecutException e) {
+      throw e.code().equals(Damage.CODE) ? overtaken("a file was removed from the target") : e;
+    }
   }
 
   /** A hold lapses while its coordinator is paused or cut off, and a purge ends it. */
@@ -104,57 +159,12 @@ record Backup(Peers peers, Manifests manifests, Repository repository, Job job, 
       return work.get();
     } catch (SpinecutException e) {
       throw e.kind() == SpinecutException.Kind.NOT_FOUND
-          ? SpinecutException.unavailable(
-              "BACKUP_OVERTAKEN", "a version was deleted before it was copied; send this again")
+          ? overtaken("a version was deleted before it was copied")
           : e;
     }
   }
 
-  private void requirePending(Layout layout, String id) {
-    job.requireWanted();
-    if (!layout.indexes(PENDING).containsKey(id)) {
-      throw overtaken();
-    }
-  }
-
-  private static SpinecutException overtaken() {
-    return SpinecutException.unavailable(
-        "BACKUP_OVERTAKEN", "a newer backup was finished there first; send this again");
-  }
-
-  private void dropOlder(Layout layout, String own, int keep) {
-    job.begin("dropping", 0);
-    Set<String> unused = new HashSet<>(layout.files().keySet());
-    layout.indexes(PENDING).headMap(own).keySet().forEach(id -> delete(PENDING, id));
-    // One that ends meanwhile is in the second list before it leaves the first.
-    layout.indexes(PENDING).forEach((id, length) -> spare(layout, PENDING, id, length, unused));
-    NavigableMap<String, Long> whole = layout.indexes(BACKUPS);
-    List<String> dropped = new ArrayList<>(whole.descendingKeySet().stream().skip(keep).toList());
-    dropped.removeIf(id -> id.compareTo(own) >= 0);
-    dropped.forEach(whole::remove);
-    whole.forEach((id, length) -> spare(layout, BACKUPS, id, length, unused));
-    dropped.reversed().forEach(id -> delete(BACKUPS, id));
-    peers.concurrency().map(List.copyOf(unused), width, name -> delete(FILES, name));
-  }
-
-  /** Takes an index's files out of the set, unless the index has gone since it was listed. */
-  private static void spare(
-      Layout layout, String folder, String id, long length, Set<String> unused) {
-    try {
-      for (Layout.Entry entry :
-          Layout.entries(layout.read(folder, id, length).getDocumentsList())) {
-        unused.remove(entry.name());
-      }
-    } catch (SpinecutException e) {
-      if (e.retryable() || layout.indexes(folder).containsKey(id)) {
-        throw e;
-      }
-    }
-  }
-
-  private String delete(String folder, String name) {
-    job.requireWanted();
-    repository.delete(folder + "/" + name);
-    return name;
+  private static SpinecutException overtaken(String cause) {
+    return SpinecutException.unavailable("BACKUP_OVERTAKEN", cause + "; send this again");
   }
 }

@@ -1,11 +1,12 @@
 package io.spinecut.cluster.backup;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
-import io.spinecut.cluster.backup.proto.BackupIndex;
-import io.spinecut.cluster.backup.proto.SavedDocument;
-import io.spinecut.cluster.backup.proto.SavedSegment;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.BackupJob;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.ingest.SegmentWriter;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.security.Tokens;
@@ -25,7 +26,8 @@ import java.util.function.Supplier;
 
 /**
  * A coordinator's entry point for backups and restores. The work goes on for as long as its request
- * is repeated. Another coordinator that gets the same request goes on from what has been copied.
+ * is repeated. Another coordinator that gets the same request takes it over, and goes on from what
+ * has been copied.
  */
 public final class Backups implements AutoCloseable {
   /** The target that stands for a folder on the client's machine. */
@@ -51,6 +53,15 @@ public final class Backups implements AutoCloseable {
 
   public record Request(String user, String key, String target, Action action) {}
 
+  /** One request, whose client waits for the reply. */
+  public interface Waiter {
+    /**
+     * Makes a change under the request's token, unless the client has left. It throws {@code
+     * REQUEST_OVERTAKEN} then, and if the change's subject has changed since the client was seen.
+     */
+    <T> T carryOut(Function<Catalog, T> change);
+  }
+
   public record Progress(String stage, long doneBytes, long totalBytes) {}
 
   /** What a caller is told, unless the work has failed. */
@@ -73,19 +84,12 @@ public final class Backups implements AutoCloseable {
       List<String> backups,
       Optional<Version> made)
       implements State {
-    static Summary of(
-        String backup, List<SavedDocument> documents, long copied, Collection<String> backups) {
-      long versions =
-          documents.stream()
-              .flatMap(it -> it.getSegmentsList().stream())
-              .filter(SavedSegment::getListed)
-              .count();
-      long bytes = Backups.bytes(Layout.entries(documents));
+    static Summary of(BackupJob.Summary contents, long copied, Collection<String> backups) {
       return new Summary(
-          backup,
-          documents.size(),
-          versions,
-          bytes,
+          contents.getBackup(),
+          contents.getDocuments(),
+          contents.getVersions(),
+          contents.getBytes(),
           copied,
           List.copyOf(backups),
           Optional.empty());
@@ -117,28 +121,47 @@ public final class Backups implements AutoCloseable {
     this.sweeper = new Chore("backups", tick, tick, this::sweep);
   }
 
-  static long bytes(List<Layout.Entry> entries) {
-    return entries.stream().mapToLong(it -> it.file().length()).sum();
-  }
-
   /**
    * Starts the work, or joins it, and waits up to {@code wait}.
    *
    * @param answers to the last reply's steps; empty where a file was missing
-   * @param tokenCheck throws once the caller's token is revoked
    */
   public State submit(
-      Request request,
-      Map<String, Optional<ByteString>> answers,
-      Runnable tokenCheck,
-      Duration wait) {
-    Job job = join(request, tokenCheck);
+      Request request, Map<String, Optional<ByteString>> answers, Waiter waiter, Duration wait) {
+    Job job = join(request);
     try {
-      return job.await(answers, wait);
+      return job.await(answers, waiter, wait);
     } catch (SpinecutException e) {
       forget(request, job);
       throw e;
     }
+  }
+
+  /**
+   * Ends the work on any coordinator, and refuses every later copy of its request.
+   *
+   * @return false if it was done already
+   */
+  public boolean callOff(Request request) {
+    boolean inTime = jobId(request).map(id -> Attempt.callOff(peers.catalog(), id)).orElse(true);
+    synchronized (this) {
+      if (inTime && jobs.get(request) instanceof Job job) {
+        forget(request, job);
+      }
+    }
+    return inTime;
+  }
+
+  /** The catalog's name for the request's key. Empty if the request only reads. */
+  private static Optional<String> jobId(Request request) {
+    Optional<String> subject =
+        switch (request.action) {
+          case Take _ -> Optional.of("backup " + request.target);
+          case RestoreAll _ -> Optional.of("restore");
+          case RestoreOne one -> Optional.of("restore " + one.document);
+          case Verify _, ListAll _ -> Optional.empty();
+        };
+    return subject.map(it -> Tokens.hash(String.join("\n", request.user, request.key, it)));
   }
 
   private synchronized void forget(Request request, Job job) {
@@ -146,7 +169,7 @@ public final class Backups implements AutoCloseable {
     jobs.remove(request, job);
   }
 
-  private synchronized Job join(Request request, Runnable tokenCheck) {
+  private synchronized Job join(Request request) {
     if (jobs.get(request) instanceof Job known) {
       return known;
     }
@@ -159,7 +182,7 @@ public final class Backups implements AutoCloseable {
     jobs.put(request, job);
     Thread.ofVirtual()
         .name("backup")
-        .start(() -> run(job, () -> work(request, repository, job, tokenCheck)));
+        .start(() -> run(job, () -> work(request, new Layout(repository), job)));
     return job;
   }
 
@@ -187,43 +210,106 @@ public final class Backups implements AutoCloseable {
     }
   }
 
-  private Summary work(Request request, Repository repository, Job job, Runnable tokenCheck) {
+  private Summary work(Request request, Layout layout, Job job) {
     peers.view().refresh();
     if (!peers.view().isUpgraded() || peers.view().members().stream().anyMatch(Backlog::isOlder)) {
       throw SpinecutException.unavailable(
           "OLDER_NODES", "backups begin once every node runs this release; see 'spinecut status'");
     }
-    var layout = new Layout(repository);
-    var restore = new Restore(peers, writer, repository, job, tokenCheck);
-    String hash = Tokens.hash(request.user + " " + request.key);
     return switch (request.action) {
+      case ListAll _ ->
+          Summary.of(BackupJob.Summary.getDefaultInstance(), 0, layout.indexes(Layout.BACKUPS));
+      case Verify verify -> reading(layout, verify.backup, index -> verify(layout, index, job));
       case Take take ->
-          new Backup(peers, manifests, repository, job, writer.width())
-              .take(hash.substring(0, 8), take.keep);
-      case Verify verify -> verify(layout, layout.choose(verify.backup), job);
-      case ListAll _ -> Summary.of("", List.of(), 0, layout.indexes(Layout.BACKUPS).keySet());
-      case RestoreAll all -> restore.everything(layout.choose(all.backup));
+          attempt(
+              request,
+              "" + take.keep,
+              job,
+              it -> new Backup(peers, manifests, layout, job, it, writer.width()).take(take.keep));
+      case RestoreAll all ->
+          restore(
+              request,
+              all.backup,
+              layout,
+              job,
+              it -> reading(layout, it.chooseForCluster(all.backup), it::everything));
       case RestoreOne one ->
-          restore.document(layout.choose(one.backup), one.document, hash, request.user);
+          restore(
+              request,
+              one.backup,
+              layout,
+              job,
+              it ->
+                  reading(
+                      layout,
+                      it.choose(one.backup),
+                      index -> restoreOne(it, index, one.document, request)));
     };
   }
 
-  private Summary verify(Layout layout, BackupIndex index, Job job) {
-    List<Layout.Entry> entries = Layout.entries(index.getDocumentsList());
-    layout.requirePresent(entries);
-    job.begin("reading", bytes(entries));
-    peers
-        .concurrency()
-        .map(
-            entries,
-            writer.width(),
-            entry -> {
-              layout.repository().check(entry.path(), entry.file());
-              job.advance(entry.file().length());
-              return entry;
-            });
-    return Summary.of(
-        index.getId(), index.getDocumentsList(), 0, layout.indexes(Layout.BACKUPS).keySet());
+  /** {@code options} are what the key stands for, beside the target. */
+  private Summary attempt(
+      Request request, String options, Job job, Function<Attempt, Summary> work) {
+    String digest = Tokens.hash(request.target + "\n" + options);
+    try (var attempt = new Attempt(peers.catalog(), job, jobId(request).orElseThrow(), digest)) {
+      try {
+        return work.apply(attempt);
+      } catch (RuntimeException e) {
+        throw attempt.end(RpcErrors.fromStatus(e));
+      }
+    }
+  }
+
+  private Summary restore(
+      Request request, String backup, Layout layout, Job job, Function<Restore, Summary> work) {
+    return attempt(
+        request,
+        backup,
+        job,
+        attempt -> {
+          var restore = new Restore(peers, writer, layout, job, attempt);
+          return attempt.isDone() ? restore.done() : work.apply(restore);
+        });
+  }
+
+  /** Before format 8, only the upload of its version recorded that a key was used. */
+  private Summary restoreOne(Restore restore, Index index, String document, Request request) {
+    return RestoredSegments.committed(
+            peers, document, Tokens.hash(request.user + " " + request.key))
+        .map(it -> new Summary(index.id, 1, 1, 0, 0, List.of(), Optional.of(it.getVersion())))
+        .orElseGet(() -> restore.document(index, document, request.user));
+  }
+
+  private static Summary reading(Layout layout, String backup, Function<Index, Summary> work) {
+    try (Index index = layout.choose(backup)) {
+      try {
+        return work.apply(index);
+      } catch (SpinecutException e) {
+        throw e.code().equals(Damage.CODE) && !layout.exists(Layout.BACKUPS, index.id)
+            ? Refusals.notFound(
+                "NO_SUCH_BACKUP", "Backup %s was dropped while it was read.".formatted(index.id))
+            : e;
+      }
+    }
+  }
+
+  private Summary verify(Layout layout, Index index, Job job) {
+    BackupJob.Summary contents = index.summary();
+    layout.requirePresent(index.segments());
+    job.begin("reading", contents.getBytes());
+    for (var part : Iterables.partition(Layout.entries(index.segments()), Layout.FILES_AT_ONCE)) {
+      peers
+          .concurrency()
+          .map(
+              part,
+              writer.width(),
+              entry -> {
+                layout.repository().check(entry.path(), entry.file());
+                job.advance(entry.file().length());
+                return entry;
+              });
+    }
+    return Summary.of(contents, 0, layout.indexes(Layout.BACKUPS));
   }
 
   private synchronized void sweep() {

@@ -1,19 +1,24 @@
 package io.spinecut.cluster.backup;
 
-import static java.util.stream.Collectors.toMap;
-
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Channel;
+import io.grpc.StatusException;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
 import io.spinecut.cluster.backup.proto.BackupObjectsGrpc;
 import io.spinecut.cluster.backup.proto.BackupObjectsGrpc.BackupObjectsBlockingStub;
+import io.spinecut.cluster.backup.proto.ObjectList;
+import io.spinecut.cluster.backup.proto.ObjectPart;
 import io.spinecut.cluster.backup.proto.ObjectRequest;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.remote.RemoteFiles;
 import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.proto.Done;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.error.SpinecutException;
@@ -22,10 +27,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 
 /** A prefix in an object store. Only workers have its keys, so they do all reading and writing. */
@@ -37,9 +44,6 @@ final class BucketRepository implements Repository {
   private static final int TIMEOUTS_PER_CALL = 3;
 
   private static final long SLOWEST_BYTES_PER_SECOND = 100_000;
-
-  /** A list of very many objects takes as long as a file of this size. */
-  private static final long LIST_BYTES = 2 << 20;
 
   private final String prefix;
   private final Peers peers;
@@ -65,22 +69,48 @@ final class BucketRepository implements Repository {
   }
 
   @Override
-  public Map<String, Long> list(String folder, String start) {
+  public void list(String folder, String start, ObjLongConsumer<String> visitor) {
     int before = show(folder + "/").length();
-    ObjectRequest request = request(folder + "/" + start).build();
-    return onAny(LIST_BYTES, it -> it.list(request)).getLengthsMap().entrySet().stream()
-        .collect(toMap(it -> it.getKey().substring(before), Map.Entry::getValue));
+    ObjectRequest.Builder request = request(folder + "/" + start);
+    do {
+      ObjectList page = onAny(0, it -> it.list(request.build()));
+      page.getLengthsMap().forEach((url, length) -> visitor.accept(url.substring(before), length));
+      request.setPage(page.getNextPage());
+    } while (!request.getPage().isEmpty());
   }
 
   @Override
-  public byte[] read(String path, long length) {
-    return onAny(length, it -> it.read(request(path).build())).getData().toByteArray();
+  public Optional<byte[]> read(String path, long offset, int length) {
+    ObjectRequest request = request(path).setOffset(offset).setLength(length).build();
+    return Optional.of(onAny(length, it -> it.read(request)))
+        .filter(ObjectPart::hasData)
+        .map(it -> it.getData().toByteArray());
   }
 
   @Override
-  public void write(String path, byte[] content) {
-    ObjectRequest request = request(path).setData(UnsafeByteOperations.unsafeWrap(content)).build();
-    var _ = onAny(content.length, it -> it.write(request));
+  public void write(String path, Spool content) {
+    var _ = onAny(content.size(), worker -> send(worker, path, content));
+  }
+
+  private Done send(BackupObjectsBlockingStub worker, String path, Spool content) {
+    BlockingClientCall<ObjectRequest, Done> call =
+        ClientCalls.blockingBidiStreamingCall(
+            worker.getChannel(), BackupObjectsGrpc.getWriteMethod(), worker.getCallOptions());
+    try {
+      boolean isOpen = true;
+      for (long offset = 0; isOpen && offset < content.size(); offset += Job.BLOCK_BYTES) {
+        var block = UnsafeByteOperations.unsafeWrap(content.block(offset, Job.BLOCK_BYTES));
+        isOpen = call.write(request(path).setData(block).build());
+      }
+      call.halfClose();
+      return Objects.requireNonNull(call.read());
+    } catch (StatusException e) {
+      throw e.getStatus().asRuntimeException(e.getTrailers());
+    } catch (InterruptedException e) {
+      throw Concurrency.interrupted();
+    } finally {
+      call.cancel("it has ended", null);
+    }
   }
 
   @Override

@@ -1,9 +1,11 @@
 package io.spinecut.cluster.backup;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.backup.proto.BackupObjectsGrpc;
 import io.spinecut.cluster.backup.proto.ObjectList;
+import io.spinecut.cluster.backup.proto.ObjectPart;
 import io.spinecut.cluster.backup.proto.ObjectRequest;
 import io.spinecut.cluster.remote.BackupStore;
 import io.spinecut.cluster.rpc.Replies;
@@ -11,7 +13,6 @@ import io.spinecut.cluster.storage.Copies;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.StorageService;
-import io.spinecut.cluster.storage.proto.Block;
 import io.spinecut.cluster.storage.proto.Done;
 import io.spinecut.cluster.storage.proto.Source;
 import java.util.List;
@@ -32,23 +33,46 @@ public final class BucketWorker extends BackupObjectsGrpc.BackupObjectsImplBase 
 
   @Override
   public void list(ObjectRequest request, StreamObserver<ObjectList> reply) {
-    Replies.unary(
-        reply, () -> ObjectList.newBuilder().putAllLengths(store.list(request.getUrl())).build());
+    Replies.unary(reply, () -> store.list(request.getUrl(), request.getPage()));
   }
 
   @Override
-  public void read(ObjectRequest request, StreamObserver<Block> reply) {
+  public void read(ObjectRequest request, StreamObserver<ObjectPart> reply) {
     Replies.unary(
         reply,
         () -> {
-          byte[] content = read(request.getUrl(), Runtime.getRuntime().maxMemory() / 8);
-          return Block.newBuilder().setData(UnsafeByteOperations.unsafeWrap(content)).build();
+          var part = ObjectPart.newBuilder();
+          store
+              .read(request.getUrl(), request.getOffset(), request.getLength())
+              .ifPresent(it -> part.setData(UnsafeByteOperations.unsafeWrap(it)));
+          return part.build();
         });
   }
 
   @Override
-  public void write(ObjectRequest request, StreamObserver<Done> reply) {
-    run(reply, () -> store.write(request.getUrl(), request.getData().toByteArray()));
+  public StreamObserver<ObjectRequest> write(StreamObserver<Done> reply) {
+    var content = new Spool();
+    return new StreamObserver<>() {
+      private String url = "";
+
+      @Override
+      public void onNext(ObjectRequest block) {
+        url = block.getUrl();
+        content.append(block.getData().asReadOnlyByteBuffer());
+      }
+
+      @Override
+      public void onError(Throwable cause) {
+        content.close();
+      }
+
+      @Override
+      public void onCompleted() {
+        try (content) {
+          run(reply, () -> store.write(url, content));
+        }
+      }
+    };
   }
 
   @Override
@@ -65,7 +89,10 @@ public final class BucketWorker extends BackupObjectsGrpc.BackupObjectsImplBase 
           List<Source> here =
               List.of(Holdings.source("its disk", request.getTarget().getHolding()));
           transfer(
-              file, () -> store.write(request.getUrl(), new Copies(_ -> own).read(file, here)));
+              file,
+              () ->
+                  store.write(
+                      request.getUrl(), ByteSource.wrap(new Copies(_ -> own).read(file, here))));
         });
   }
 
@@ -89,7 +116,7 @@ public final class BucketWorker extends BackupObjectsGrpc.BackupObjectsImplBase 
 
   private byte[] read(String url, long most) {
     return store
-        .read(url, Math.clamp(most, 0, Integer.MAX_VALUE))
+        .read(url, 0, Math.clamp(most, 0, Integer.MAX_VALUE))
         .orElseThrow(() -> Damage.missing(url));
   }
 

@@ -5,7 +5,7 @@ import io.spinecut.tree.error.SpinecutException;
 
 /** The refusals of a backup that is not whole. Each names the file. */
 final class Damage {
-  private static final String CODE = "BAD_BACKUP";
+  static final String CODE = "BAD_BACKUP";
 
   private Damage() {}
 

@@ -10,11 +10,11 @@ import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,53 +25,79 @@ import java.util.regex.Pattern;
 record FolderRepository(Job job, Peers peers, ByteBudget budget) implements Repository {
   private static final Pattern LISTED = Pattern.compile("(?m)^([\\w.-]+) ([0-9]{1,18})$");
 
+  /** Their lines, in base64, fit one request. */
+  private static final int NAMES_AT_ONCE = 20_000;
+
   @Override
   public String show(String path) {
     return path;
   }
 
+  /** A client may answer with all names at once. */
   @Override
-  public Map<String, Long> list(String folder, String start) {
-    ByteString lines =
-        job.ask(List.of(new FolderStep.ListFiles(folder, start)))
-            .getFirst()
-            .orElse(ByteString.EMPTY);
-    Map<String, Long> lengths = new HashMap<>();
-    for (Matcher line = LISTED.matcher(lines.toStringUtf8()); line.find(); ) {
-      lengths.put(line.group(1), Long.parseLong(line.group(2)));
+  public void list(String folder, String start, ObjLongConsumer<String> visitor) {
+    String last = "";
+    for (boolean more = true; more; ) {
+      String after = last;
+      ByteString lines =
+          job.ask(List.of(new FolderStep.ListFiles(folder, start, after, NAMES_AT_ONCE)))
+              .getFirst()
+              .orElse(ByteString.EMPTY);
+      int count = 0;
+      for (Matcher line = LISTED.matcher(lines.toStringUtf8()); line.find(); count++) {
+        String name = line.group(1);
+        if (name.compareTo(after) > 0) {
+          visitor.accept(name, Long.parseLong(line.group(2)));
+          last = name.compareTo(last) > 0 ? name : last;
+        }
+      }
+      more = count == NAMES_AT_ONCE && !last.equals(after);
     }
-    return lengths;
   }
 
   @Override
-  public byte[] read(String path, long length) {
+  public Optional<byte[]> read(String path, long offset, int length) {
     if (length > Runtime.getRuntime().maxMemory() / 4) {
       throw SpinecutException.invalid(
           "TOO_LARGE", path + " is damaged, or needs a coordinator with a larger heap.");
     }
     List<FolderStep> steps = new ArrayList<>();
-    for (long offset = 0; offset < length; offset += Job.BLOCK_BYTES) {
-      steps.add(
-          new FolderStep.Read(path, offset, (int) Math.min(Job.BLOCK_BYTES, length - offset)));
+    for (long done = 0; done < length; done += Job.BLOCK_BYTES) {
+      int block = (int) Math.min(Job.BLOCK_BYTES, length - done);
+      steps.add(new FolderStep.Read(path, offset + done, block));
     }
-    return ByteString.copyFrom(
-            job.ask(steps).stream().map(it -> it.orElseThrow(() -> Damage.missing(path))).toList())
-        .toByteArray();
+    List<ByteString> blocks = job.ask(steps).stream().flatMap(Optional::stream).toList();
+    return blocks.size() < steps.size()
+        ? Optional.empty()
+        : Optional.of(ByteString.copyFrom(blocks).toByteArray());
   }
 
   @Override
-  public void write(String path, byte[] content) {
+  public void write(String path, Spool content) {
+    write(
+        path,
+        content.size(),
+        offset -> UnsafeByteOperations.unsafeWrap(content.block(offset, Job.BLOCK_BYTES)));
+  }
+
+  private void write(String path, byte[] content) {
+    ByteString all = UnsafeByteOperations.unsafeWrap(content);
+    write(
+        path,
+        content.length,
+        offset ->
+            all.substring((int) offset, (int) Math.min(all.size(), offset + Job.BLOCK_BYTES)));
+  }
+
+  private void write(String path, long length, LongFunction<ByteString> blocks) {
     String temporary = path + "." + Long.toHexString(ThreadLocalRandom.current().nextLong());
-    List<FolderStep> steps = new ArrayList<>();
-    for (int offset = 0; offset < content.length; offset += Job.BLOCK_BYTES) {
-      int length = Math.min(Job.BLOCK_BYTES, content.length - offset);
-      ByteString block = UnsafeByteOperations.unsafeWrap(content, offset, length);
-      steps.add(
-          new FolderStep.Write(path, temporary, offset, block, offset + length == content.length));
-    }
-    if (job.ask(steps).stream().anyMatch(Optional::isEmpty)) {
-      throw SpinecutException.unavailable(
-          "BACKUP_OVERTAKEN", temporary + " was removed while it was written");
+    for (long offset = 0; offset < length; offset += Job.BLOCK_BYTES) {
+      boolean isLast = offset + Job.BLOCK_BYTES >= length;
+      var step = new FolderStep.Write(path, temporary, offset, blocks.apply(offset), isLast);
+      if (job.ask(List.of(step)).getFirst().isEmpty()) {
+        throw SpinecutException.unavailable(
+            "BACKUP_OVERTAKEN", temporary + " was removed while it was written");
+      }
     }
   }
 
@@ -93,9 +119,5 @@ record FolderRepository(Job job, Peers peers, ByteBudget budget) implements Repo
   @Override
   public void check(String path, FileName file) {
     budget.spend(file.length(), () -> read(path, file));
-  }
-
-  private byte[] read(String path, FileName file) {
-    return Damage.checked(path, file, read(path, file.length()));
   }
 }

@@ -4,7 +4,8 @@ import com.google.protobuf.ByteString;
 
 /** What a client is asked to do in its folder. docs/reference/backups.md states each. */
 public sealed interface FolderStep {
-  record ListFiles(String folder, String start) implements FolderStep {}
+  /** The first {@code limit} names after {@code after}, in the order of their bytes. */
+  record ListFiles(String folder, String start, String after, int limit) implements FolderStep {}
 
   record Read(String path, long offset, int length) implements FolderStep {}
 

@@ -1,23 +1,26 @@
 package io.spinecut.cluster.backup;
 
-import io.spinecut.cluster.backup.proto.BackupIndex;
-import io.spinecut.cluster.backup.proto.SavedDocument;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.spinecut.cluster.backup.proto.SavedSegment;
+import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.cluster.remote.BackupNames;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.proto.VersionSummary;
-import io.spinecut.tree.error.SpinecutException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -26,7 +29,7 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * backups/ID            the index of a whole backup, which is written last
- * pending/ID            that of one which is running or was broken off
+ * pending/ID            that of one which is running, was broken off, or is being dropped
  * files/UPLOAD-FILE     a chunk or a manifest, shared by all backups that have it
  * </pre>
  */
@@ -35,11 +38,19 @@ record Layout(Repository repository) {
   static final String PENDING = "pending";
   static final String FILES = "files";
 
-  private static final Pattern ID = Pattern.compile("[0-9]{8}T[0-9]{9}Z-[0-9a-f]{12}");
+  /** How many files are taken from an index at a time. */
+  static final int FILES_AT_ONCE = 4_096;
 
-  /** It takes in what an interrupted write to a folder has left. */
-  private static final Pattern FILE =
-      Pattern.compile("[0-9a-f]{1,64}-(chunk|manifest)-[0-9]+-[0-9]+-[0-9a-f]{8}(\\.[0-9a-f]+)?");
+  /** So few are asked for one by one, since a listing may be far longer. */
+  private static final int FEW_FILES = 64;
+
+  private static final int PROBES_AT_ONCE = 16;
+
+  private static final Pattern ID = Pattern.compile(BackupNames.INDEX);
+
+  /** What an interrupted write to a folder has left. */
+  private static final Pattern TEMPORARY =
+      Pattern.compile("(" + BackupNames.INDEX + "|" + BackupNames.FILE + ")\\.[0-9a-f]+");
 
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssSSS'Z'").withZone(ZoneOffset.UTC);
@@ -53,19 +64,21 @@ record Layout(Repository repository) {
     String path() {
       return FILES + "/" + name();
     }
+
+    /** Whether {@link Layout#files} has it, with its length. */
+    boolean isIn(Fingerprints files) {
+      return files.contains(name() + " " + file.length());
+    }
   }
 
-  /**
-   * An ID is a time, four random digits and a tag. It sorts after the others, even if this clock is
-   * behind.
-   */
-  static String nextId(NavigableMap<String, Long> others, Instant now, String tag) {
-    String end = "-%04x%s".formatted(ThreadLocalRandom.current().nextInt(1 << 16), tag);
+  /** An ID is a time and random digits. It sorts after the others, even if this clock is behind. */
+  static String nextId(NavigableSet<String> others, Instant now) {
+    String end = "-%012x".formatted(ThreadLocalRandom.current().nextLong(1L << 48));
     String id = TIME.format(now) + end;
-    if (others.isEmpty() || others.lastKey().compareTo(id) < 0) {
+    if (others.isEmpty() || others.last().compareTo(id) < 0) {
       return id;
     }
-    String last = others.lastKey();
+    String last = others.last();
     Instant after = TIME.parse(last.substring(0, last.indexOf('-')), Instant::from).plusMillis(1);
     return TIME.format(after) + end;
   }
@@ -78,71 +91,130 @@ record Layout(Repository repository) {
     return new Entry(segment.getUpload(), FileName.parse(summary(segment).getManifestFile()));
   }
 
-  static List<Entry> entries(List<SavedDocument> documents) {
-    List<Entry> entries = new ArrayList<>();
-    for (SavedDocument document : documents) {
-      for (SavedSegment segment : document.getSegmentsList()) {
-        entries.add(manifest(segment));
-        for (String chunk : segment.getChunksList()) {
-          entries.add(new Entry(segment.getUpload(), FileName.parse(chunk)));
-        }
-      }
-    }
-    return entries;
+  static Iterable<Entry> entries(Iterable<SavedSegment> segments) {
+    return FluentIterable.from(segments)
+        .transformAndConcat(segment ->
+            Iterables.concat(
+                List.of(manifest(segment)),
+                Iterables.transform(
+                    segment.getChunksList(),
+                    chunk -> new Entry(segment.getUpload(), FileName.parse(chunk)))));
   }
 
-  /** The length of each index in a folder, by ID, oldest first. */
-  NavigableMap<String, Long> indexes(String folder) {
-    var found = new TreeMap<>(repository.list(folder, ""));
-    found.keySet().removeIf(id -> !ID.matcher(id).matches());
+  /** The IDs of the indexes that a listing of the folder shows, oldest first. */
+  NavigableSet<String> indexes(String folder) {
+    NavigableSet<String> found = new TreeSet<>();
+    repository.list(folder, "", (name, _) -> found.add(name));
+    found.removeIf(id -> !ID.matcher(id).matches());
     return found;
   }
 
-  /** The length of each stored file, by name. It asks in parts, so that no reply is too large. */
-  Map<String, Long> files() {
-    List<String> digits = IntStream.range(0, 16).mapToObj(Integer::toHexString).toList();
-    Map<String, Long> found = new HashMap<>();
-    Concurrency.system().map(digits, 4, it -> repository.list(FILES, it)).forEach(found::putAll);
-    found.keySet().removeIf(name -> !FILE.matcher(name).matches());
+  /** The same, with those of {@code likely} that are there though the listing lacks them. */
+  NavigableSet<String> indexes(String folder, Set<String> likely) {
+    NavigableSet<String> found = indexes(folder);
+    List<String> unlisted = List.copyOf(Sets.difference(likely, found));
+    Concurrency.system()
+        .map(unlisted, PROBES_AT_ONCE, id -> Optional.of(id).filter(_ -> exists(folder, id)))
+        .forEach(id -> id.ifPresent(found::add));
     return found;
+  }
+
+  boolean exists(String folder, String name) {
+    return repository.read(folder + "/" + name, 0, 1).isPresent();
+  }
+
+  /** The stored files that a listing shows, for {@link Entry#isIn}. */
+  Fingerprints files() {
+    var found = new Fingerprints();
+    list(FILES, (name, length) -> found.add(name + " " + length));
+    return found;
+  }
+
+  /** The visitor gets paths, from several threads. */
+  void forEachTemporary(String folder, Consumer<String> visitor) {
+    list(
+        folder,
+        (name, _) -> {
+          if (TEMPORARY.matcher(name).matches()) {
+            visitor.accept(folder + "/" + name);
+          }
+        });
+  }
+
+  /** The pages of one listing come one after another, so several parts are listed at once. */
+  private void list(String folder, ObjLongConsumer<String> visitor) {
+    List<String> starts =
+        folder.equals(FILES)
+            ? IntStream.range(0, 16).mapToObj(Integer::toHexString).toList()
+            : List.of("");
+    Concurrency.system()
+        .map(
+            starts,
+            4,
+            start -> {
+              repository.list(folder, start, visitor);
+              return start;
+            });
   }
 
   /** The whole backup with this ID, or the newest if the ID is empty. */
-  BackupIndex choose(String id) {
-    NavigableMap<String, Long> whole = indexes(BACKUPS);
-    if (whole.isEmpty() || (!id.isEmpty() && !whole.containsKey(id))) {
-      throw new SpinecutException(
-          SpinecutException.Kind.NOT_FOUND,
-          "NO_SUCH_BACKUP",
-          whole.isEmpty()
-              ? "No backup has been finished there: %s has no index."
-                  .formatted(repository.show(BACKUPS + "/"))
-              : "No whole backup there has this ID. The newest is %s.".formatted(whole.lastKey()));
-    }
-    String chosen = id.isEmpty() ? whole.lastKey() : id;
-    return read(BACKUPS, chosen, whole.getOrDefault(chosen, 0L));
+  Index choose(String id) {
+    NavigableSet<String> whole = indexes(BACKUPS);
+    String chosen = id.isEmpty() && !whole.isEmpty() ? whole.last() : id;
+    return Optional.of(chosen)
+        .filter(ID.asMatchPredicate())
+        .flatMap(it -> read(BACKUPS, it))
+        .orElseThrow(() ->
+            Refusals.notFound(
+                "NO_SUCH_BACKUP",
+                whole.isEmpty()
+                    ? "No backup has been finished there: %s has no index."
+                        .formatted(repository.show(BACKUPS + "/"))
+                    : "No whole backup there has this ID. The newest is %s."
+                        .formatted(whole.last())));
   }
 
-  BackupIndex read(String folder, String id, long length) {
+  /** From either folder, even while it moves from one to the other. */
+  Optional<Index> find(String id) {
+    return read(BACKUPS, id).or(() -> read(PENDING, id)).or(() -> read(BACKUPS, id));
+  }
+
+  Optional<Index> read(String folder, String id) {
     String path = folder + "/" + id;
-    BackupIndex index = IndexFile.parse(repository.show(path), repository.read(path, length));
-    if (!index.getId().equals(id)) {
-      throw Damage.damaged(repository.show(path));
-    }
-    return index;
+    return repository.open(path).map(file -> IndexFile.read(id, repository.show(path), file));
   }
 
-  /** Refuses unless each is there, with its length. */
-  void requirePresent(List<Entry> entries) {
-    Map<String, Long> present = files();
-    for (Entry entry : entries) {
-      Long length = present.get(entry.name());
-      if (length == null) {
-        throw Damage.missing(repository.show(entry.path()));
-      }
-      if (length != entry.file.length()) {
-        throw Damage.damaged(repository.show(entry.path()));
-      }
+  void write(String folder, Index index) {
+    try (var file = new Spool()) {
+      IndexFile.write(index, file.appender());
+      repository.write(folder + "/" + index.id, file);
     }
+  }
+
+  void delete(String folder, String id) {
+    repository.delete(folder + "/" + id);
+  }
+
+  /** Refuses unless each file is there, with its length. A listing can only show that it is. */
+  void requirePresent(Iterable<SavedSegment> segments) {
+    Iterable<Entry> all = entries(segments);
+    Fingerprints listed =
+        Iterables.isEmpty(Iterables.skip(all, FEW_FILES)) ? new Fingerprints() : files();
+    Iterable<Entry> unlisted = Iterables.filter(all, it -> !it.isIn(listed));
+    for (List<Entry> part : Iterables.partition(unlisted, FILES_AT_ONCE)) {
+      Concurrency.system().map(part, PROBES_AT_ONCE, this::requirePresent);
+    }
+  }
+
+  private Entry requirePresent(Entry entry) {
+    String shown = repository.show(entry.path());
+    byte[] end =
+        repository
+            .read(entry.path(), entry.file.length() - 1, 2)
+            .orElseThrow(() -> Damage.missing(shown));
+    if (end.length != 1) {
+      throw Damage.damaged(shown);
+    }
+    return entry;
   }
 }

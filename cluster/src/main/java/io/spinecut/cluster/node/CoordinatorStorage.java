@@ -170,7 +170,7 @@ public final class CoordinatorStorage implements AutoCloseable {
     uploadRoutes.addTo(routes);
     new FetchRoutes(fetches, uploadRoutes).addTo(routes);
     new ExportRoute(uploads.exports()).addTo(routes);
-    new BackupRoutes(backups).addTo(routes);
+    new BackupRoutes(backups, tickets).addTo(routes);
   }
 
   BlankedSegments blankedSegments() {

@@ -1,14 +1,13 @@
 package io.spinecut.cluster.remote;
 
-import static java.util.stream.Collectors.toMap;
-
-import io.spinecut.cluster.ingest.proto.RemoteFile;
+import com.google.common.io.ByteSource;
+import io.spinecut.cluster.backup.proto.ObjectList;
 import io.spinecut.tree.error.SpinecutException;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -30,29 +29,24 @@ public final class BackupStore {
     this.patience = new Patience(timeout, () -> {});
   }
 
-  /** The length of each object whose URL starts so and has no further slash. */
-  public Map<String, Long> list(String start) {
-    return store(start).list(start + "*", Integer.MAX_VALUE, patience).stream()
-        .collect(toMap(RemoteFile::getUrl, RemoteFile::getBytes, (first, _) -> first));
+  /**
+   * One page of the objects whose URL starts so and has no further slash.
+   *
+   * @param page empty for the first
+   */
+  public ObjectList list(String start, String page) {
+    return patience.persist(start, () -> store(start).listPage(start, page));
   }
 
-  /** Empty if there is no such object. Of a longer one, only {@code most} bytes are read. */
-  public Optional<byte[]> read(String url, int most) {
+  /** At most so many bytes from an offset. Empty if there is no such object. */
+  public Optional<byte[]> read(String url, long offset, int most) {
     try {
-      return Optional.of(
-          patience.persist(
-              url,
-              () -> {
-                Reply reply = store(url).open(url, 0);
-                try (InputStream body = reply.body()) {
-                  byte[] content = new byte[Math.clamp(reply.file().getBytes(), 0, most)];
-                  if (body.readNBytes(content, 0, content.length) < content.length) {
-                    throw new Server.Busy("the reply breaks off");
-                  }
-                  return content;
-                }
-              }));
+      return Optional.of(patience.persist(url, () -> readOnce(url, offset, most)));
     } catch (SpinecutException e) {
+      if (e.code().equals(RemoteFiles.CHANGED)) {
+        // The range starts past the end.
+        return Optional.of(new byte[0]);
+      }
       if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
         throw e;
       }
@@ -60,13 +54,42 @@ public final class BackupStore {
     }
   }
 
+  private byte[] readOnce(String url, long offset, int most) throws IOException {
+    Reply reply = store(url).open(url, offset);
+    try (InputStream body = reply.body()) {
+      long length = reply.file().getBytes();
+      if (reply.start() > offset) {
+        throw new Server.Busy("the server sent another range");
+      }
+      if (length >= 0 && offset >= length) {
+        return new byte[0];
+      }
+      body.skipNBytes(offset - reply.start());
+      if (length < 0) {
+        return body.readNBytes(most);
+      }
+      byte[] content = new byte[(int) Math.min(length - offset, most)];
+      if (body.readNBytes(content, 0, content.length) < content.length) {
+        throw new Server.Busy("the reply breaks off");
+      }
+      return content;
+    }
+  }
+
   /** The object appears whole or not at all. */
-  public void write(String url, byte[] content) {
+  public void write(String url, ByteSource content) {
     patience.persist(url, () -> store(url).put(url, content));
   }
 
+  /** Does nothing if there is no such object. Some stores answer that with 404. */
   public void delete(String url) {
-    patience.persist(url, () -> store(url).delete(url));
+    try {
+      patience.persist(url, () -> store(url).delete(url));
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        throw e;
+      }
+    }
   }
 
   private synchronized ObjectStore store(String url) {

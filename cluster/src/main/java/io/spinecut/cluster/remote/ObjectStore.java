@@ -1,10 +1,11 @@
 package io.spinecut.cluster.remote;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.backup.proto.ObjectList;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.formats.input.JobMarkers;
 import io.spinecut.formats.input.TableLog;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -28,7 +30,6 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -36,6 +37,8 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.DefaultRetryStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
@@ -55,6 +58,28 @@ import software.amazon.awssdk.utils.Md5Utils;
 final class ObjectStore implements Server {
   private static final Pattern WILDCARD = Pattern.compile("\\*\\*+/?|[*?]");
 
+  /** The library signs with the store's time only once it has retried for that reason itself. */
+  private static final RetryStrategy CORRECTING_THE_CLOCK =
+      DefaultRetryStrategy.standardStrategyBuilder()
+          .useClientDefaults(false)
+          .circuitBreakerEnabled(false)
+          .maxAttempts(2)
+          .retryOnException(e -> e instanceof AwsServiceException it && it.isClockSkewException())
+          .build();
+
+  /** These ask for another try, whatever their status. */
+  private static final Map<String, String> PASSING =
+      Map.of(
+          "RequestTimeout", "the request timed out",
+          "ExpiredToken", "the workers' session token has expired",
+          "TokenRefreshRequired", "the workers' session token has expired",
+          "RequestTimeTooSkewed", "a worker's clock is too far from the store's",
+          "OperationAborted", "another request on the object is under way",
+          "ConditionalRequestConflict", "another request on the object is under way",
+          "BadDigest", "the body changed on its way",
+          "XAmzContentSHA256Mismatch", "the body changed on its way",
+          "IncompleteBody", "the body broke off on its way");
+
   private record Address(String bucket, String key) {
     static Address of(String url) {
       int slash = url.indexOf('/', "s3://".length());
@@ -63,8 +88,10 @@ final class ObjectStore implements Server {
   }
 
   private final S3Client client;
+  private final Duration timeout;
 
   ObjectStore(RemoteSettings settings, Duration timeout) {
+    this.timeout = timeout;
     S3ClientBuilder builder =
         S3Client.builder()
             .region(Region.of(settings.get("s3.region").orElse("us-east-1")))
@@ -72,11 +99,13 @@ final class ObjectStore implements Server {
             .defaultsMode(DefaultsMode.STANDARD)
             // Not every store knows the newer checksums, or chunked requests.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))
+            // The JDK drops the body of a reply that comes in place of a 100, and its error's code.
+            .serviceConfiguration(
+                it -> it.chunkedEncodingEnabled(false).expectContinueEnabled(false))
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .overrideConfiguration(it ->
                 it.defaultProfileFile(ProfileFile.aggregator().build())
-                    .retryStrategy(AwsRetryStrategy.doNotRetry()))
+                    .retryStrategy(CORRECTING_THE_CLOCK))
             .httpClientBuilder(
                 UrlConnectionHttpClient.builder()
                     .connectionTimeout(timeout)
@@ -144,6 +173,27 @@ final class ObjectStore implements Server {
         Comparator.comparing(
             RemoteFile::getUrlBytes, ByteString.unsignedLexicographicalComparator()));
     return List.copyOf(files);
+  }
+
+  /** One page of {@link BackupStore#list}. */
+  ObjectList listPage(String start, String token) throws IOException {
+    Address address = Address.of(start);
+    var request =
+        ListObjectsV2Request.builder()
+            .bucket(address.bucket)
+            .encodingType(EncodingType.URL)
+            .prefix(address.key)
+            .continuationToken(token.isEmpty() ? null : token);
+    ListObjectsV2Response page = page(start, request.build());
+    var list = ObjectList.newBuilder();
+    for (S3Object object : page.contents()) {
+      if (object.key().indexOf('/', address.key.length()) < 0) {
+        list.putLengths("s3://" + address.bucket + "/" + object.key(), object.size());
+      }
+    }
+    return Boolean.TRUE.equals(page.isTruncated())
+        ? list.setNextPage(page.nextContinuationToken()).build()
+        : list.build();
   }
 
   /** The library takes a reply that is cut before its body for an empty last page. */
@@ -216,18 +266,19 @@ final class ObjectStore implements Server {
   }
 
   /** The store checks the content against its MD5. */
-  PutObjectResponse put(String url, byte[] content) throws IOException {
+  PutObjectResponse put(String url, ByteSource content) throws IOException {
     Address address = Address.of(url);
     var request =
         PutObjectRequest.builder()
             .bucket(address.bucket)
             .key(address.key)
-            .contentMD5(Md5Utils.md5AsBase64(content))
+            .contentMD5(Md5Utils.md5AsBase64(content.openStream()))
             .build();
+    var watch = new WriteTimeout(timeout);
     var body =
         RequestBody.fromContentProvider(
-            () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
-    return call(url, () -> client.putObject(request, body));
+            () -> watch.open(content), content.size(), "application/octet-stream");
+    return watch.run(() -> call(url, () -> client.putObject(request, body)));
   }
 
   DeleteObjectResponse delete(String url) throws IOException {
@@ -240,13 +291,14 @@ final class ObjectStore implements Server {
     try {
       return request.get();
     } catch (AwsServiceException e) {
-      throw switch (Optional.ofNullable(e.awsErrorDetails())
-          .map(AwsErrorDetails::errorCode)
-          .orElse("")) {
-        case "RequestTimeout" -> new Busy("the request timed out");
-        case "ExpiredToken" -> new Busy("the workers' session token has expired");
-        default -> Server.failure(url, e.statusCode());
-      };
+      String code =
+          Optional.ofNullable(e.awsErrorDetails()).map(AwsErrorDetails::errorCode).orElse("");
+      if (PASSING.get(code) instanceof String cause) {
+        throw new Busy(cause);
+      }
+      throw e.isThrottlingException()
+          ? new Busy("the store asks for fewer requests")
+          : Server.failure(url, e.statusCode());
     } catch (SdkException | UncheckedIOException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
     }

@@ -44,8 +44,14 @@ record Prefixes(String key, List<String> allowed) {
 
   boolean allows(String url) {
     return isUrl(url)
+        && !isBackupAsSource(url)
         && !CLIMB.matcher(RemoteFiles.name(url)).find()
         && allowed.stream().anyMatch(prefix -> covers(prefix, RemoteFiles.name(url)));
+  }
+
+  /** A backup has every document, and what has been purged since. */
+  private boolean isBackupAsSource(String url) {
+    return !key.equals(RemoteSettings.BACKUPS) && BackupNames.occurIn(url);
   }
 
   void require(String url) {
@@ -53,6 +59,12 @@ record Prefixes(String key, List<String> allowed) {
       throw SpinecutException.invalid(
           "BAD_SOURCE",
           "a source is s3://BUCKET/GLOB or https://HOST/PATH, with no user or password");
+    }
+    if (isBackupAsSource(url)) {
+      throw new SpinecutException(
+          SpinecutException.Kind.FORBIDDEN,
+          "SOURCE_NOT_ALLOWED",
+          RemoteFiles.name(url) + " is a file of a backup, which only a restore may read");
     }
     if (!allows(url)) {
       throw refusal(RemoteFiles.name(url) + " is");

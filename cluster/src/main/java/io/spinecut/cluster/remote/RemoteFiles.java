@@ -22,6 +22,8 @@ public final class RemoteFiles {
   /** The code for a server that kept failing, which is no fault of the worker's. */
   public static final String UNAVAILABLE = "SOURCE_UNAVAILABLE";
 
+  static final String CHANGED = "SOURCE_CHANGED";
+
   private static final int MOST_FILES = 100_000;
   private static final int LISTS_AT_ONCE = 8;
 
@@ -63,6 +65,10 @@ public final class RemoteFiles {
       throw new SpinecutException(
           SpinecutException.Kind.NOT_FOUND, "NO_SUCH_SOURCE", "nothing matches " + source);
     }
+    found.stream()
+        .filter(file -> BackupNames.occurIn(file.getUrl()))
+        .findFirst()
+        .ifPresent(file -> server(file.getUrl(), documents));
     if (room.addAndGet(-found.size()) < 0) {
       throw SpinecutException.invalid(
           "TOO_MANY_SOURCES", "an ingest takes at most 100,000 files; add the rest with --append");
@@ -125,7 +131,7 @@ public final class RemoteFiles {
   static SpinecutException changed(String url) {
     return new SpinecutException(
         SpinecutException.Kind.CONFLICT,
-        "SOURCE_CHANGED",
+        CHANGED,
         name(url) + " changed while it was read, so nothing is stored");
   }
 }

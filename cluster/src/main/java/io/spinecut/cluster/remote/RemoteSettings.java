@@ -1,5 +1,6 @@
 package io.spinecut.cluster.remote;
 
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.security.KeyFiles;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
@@ -39,6 +40,9 @@ public final class RemoteSettings {
   private final Properties values = new Properties();
   private final Path file;
 
+  /** The content of the file that {@code authority} names. */
+  private ByteString authorities = ByteString.EMPTY;
+
   /** Without the file nothing is allowed. */
   RemoteSettings(Path file) {
     this.file = file;
@@ -61,6 +65,15 @@ public final class RemoteSettings {
     if (!get("s3.endpoint").orElse("http://x").matches("https?://[\\w.:\\[\\]/-]+")) {
       throw bad("'s3.endpoint' is a URL such as https://HOST:PORT");
     }
+    get("authority").ifPresent(pem -> authorities = readAuthorities(file.resolveSibling(pem)));
+  }
+
+  private static ByteString readAuthorities(Path pem) {
+    try {
+      return ByteString.copyFrom(Files.readAllBytes(pem));
+    } catch (IOException e) {
+      throw bad("the file that 'authority' names can't be read: " + e.getClass().getSimpleName());
+    }
   }
 
   Optional<String> get(String key) {
@@ -68,7 +81,7 @@ public final class RemoteSettings {
   }
 
   boolean isSameAs(RemoteSettings other) {
-    return values.equals(other.values);
+    return values.equals(other.values) && authorities.equals(other.authorities);
   }
 
   private static boolean isAllowance(String key) {

@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,7 +22,13 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterBackupTest {
   private static final String GROUPS = "count(distinct-values(//a/@k))";
 
+  private static final String BACK_UP = "/v1/backups";
+  private static final String RESTORE = "/v1/documents/doc/restore";
+
   private final Map<String, ByteString> folder = new HashMap<>();
+
+  /** The paths that the folder's listings lag behind. */
+  private Predicate<String> isUnlisted = _ -> false;
 
   @Test
   void queriesAndProjectionsAreRightAfterARestore(@TempDir Path dir) {
@@ -68,15 +76,117 @@ class ClusterBackupTest {
       ApiUser admin = upgraded(cluster);
       admin.ingest("doc", "<r><a/></r>");
       run(admin, "/v1/backups");
-      JsonNode made = run(admin, "/v1/documents/doc/restore", "once").path("restored");
+      JsonNode first = run(admin, "/v1/documents/doc/restore", "once");
+      JsonNode made = first.path("restored");
       admin.send("POST", "/v1/documents/doc/append", "<r><a/></r>").expect(201);
       run(admin, "/v1/backups");
       admin.send("POST", "/v1/documents/doc/append", "<r><a/></r>").expect(201);
 
       JsonNode again = run(cluster.admin("q1"), "/v1/documents/doc/restore", "once");
       assertThat(again.at("/restored/version")).isEqualTo(made.path("version"));
+      assertThat(again.path("backup")).isEqualTo(first.path("backup"));
       assertThat(admin.query("all", "doc", "count(//a)").answer()).isEqualTo("3");
+
+      Map<String, Object> named = Map.of("backup", first.path("backup").asText());
+      assertThat(new Call(admin, RESTORE, "once", named).end().refusal(409))
+          .isEqualTo("SOURCE_CHANGED");
     }
+  }
+
+  @Test
+  void noCopyOfARestoreCommitsOnceItIsCalledOffOrRefused(@TempDir Path dir) {
+    try (var cluster = new TestCluster(dir)) {
+      ApiUser admin = upgraded(cluster);
+      ApiUser other = cluster.admin("q1");
+      admin.ingest("doc", "<r><a/></r>");
+      assertThat(new Call(admin, RESTORE, "early", Map.of()).end().refusal(404))
+          .isEqualTo("NO_SUCH_BACKUP");
+      run(admin, BACK_UP);
+      var running = new Call(admin, RESTORE, "stopped", Map.of());
+      running.until(step -> step.path("path").asText().contains("chunk"));
+      JsonNode reply =
+          new Call(other, RESTORE, "stopped", Map.of("cancel", true)).end().expect(200);
+      assertThat(reply.path("state").asText()).isEqualTo("cancelled");
+      admin.send("POST", "/v1/documents/doc/append", "<r><a/></r>").expect(201);
+
+      assertThat(running.end().refusal(409)).isEqualTo("CALLED_OFF");
+      assertThat(new Call(other, RESTORE, "early", Map.of()).end().refusal(404))
+          .isEqualTo("NO_SUCH_BACKUP");
+      assertThat(admin.query("all", "doc", "count(//a)").answer()).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void oneKeyMakesOneBackupAndNoListingDecidesWhatIsDeleted(@TempDir Path dir) {
+    try (var cluster = new TestCluster(dir)) {
+      ApiUser admin = upgraded(cluster);
+      admin.ingest("doc", "<r><a/></r>");
+      String yesterday = run(admin, BACK_UP).path("backup").asText();
+      admin.remove("/v1/documents/doc").expect(200);
+      admin.ingest("new", "<r><a/></r>");
+      var paused = new Call(admin, BACK_UP, "tonight", Map.of("keep", 2));
+      paused.until(step -> step.path("temporary").asText().contains("chunk"));
+      JsonNode tonight =
+          new Call(cluster.admin("q1"), BACK_UP, "tonight", Map.of("keep", 2)).end().expect(200);
+      assertThat(paused.end().expect(200).path("backup")).isEqualTo(tonight.path("backup"));
+      assertThat(whole()).containsExactly(yesterday, tonight.path("backup").asText());
+
+      isUnlisted = path -> !path.startsWith("files/") && !path.endsWith(yesterday);
+      JsonNode last = new Call(admin, BACK_UP, "last", Map.of("keep", 1)).end().expect(200);
+      isUnlisted = _ -> false;
+      assertThat(whole()).containsExactly(last.path("backup").asText());
+      assertThat(run(admin, "/v1/backups/verify").path("documents").asInt()).isOne();
+      assertThat(folder).hasSize(3);
+    }
+  }
+
+  /** The first is held up after it has found the files of "doc" there, which the second drops. */
+  @Test
+  void aDropSparesABackupThatIsRunning(@TempDir Path dir) {
+    try (var cluster = new TestCluster(dir)) {
+      ApiUser admin = upgraded(cluster);
+      admin.ingest("doc", "<r><a/></r>");
+      run(admin, BACK_UP);
+      admin.ingest("new", "<r><a/></r>");
+      var slow = new Call(admin, BACK_UP, "slow", Map.of());
+      slow.until(step -> step.path("temporary").asText().contains("chunk"));
+      admin.remove("/v1/documents/doc").expect(200);
+      new Call(admin, BACK_UP, "quick", Map.of("keep", 1)).end().expect(200);
+      slow.end().expect(200);
+      assertThat(whole()).hasSize(2);
+      for (String id : whole()) {
+        new Call(admin, "/v1/backups/verify", id, Map.of("backup", id)).end().expect(200);
+      }
+    }
+  }
+
+  @Test
+  void statusShowsAnUnfinishedRestoreWhoseDocumentsTakeNoWrite(@TempDir Path dir) {
+    try (var lost = new TestCluster(dir.resolve("lost"))) {
+      ApiUser admin = upgraded(lost);
+      admin.ingest("doc", "<r><a/></r>");
+      run(admin, BACK_UP);
+    }
+    try (var fresh = new TestCluster(dir.resolve("fresh"))) {
+      ApiUser admin = upgraded(fresh);
+      new Call(admin, BACK_UP + "/restore", "broken", Map.of())
+          .until(
+              it -> it.path("path").asText().contains("chunk") && it.path("offset").asInt() == 0);
+      TestCluster.await(() -> admin.get("/v1/status").body().contains("a restore is unfinished"));
+      assertThat(admin.send("PUT", "/v1/documents/doc", "<r/>").refusal(503))
+          .isEqualTo("RESTORE_UNFINISHED");
+      run(fresh.admin("q1"), BACK_UP + "/restore");
+      TestCluster.await(() -> !admin.get("/v1/status").body().contains("a restore is unfinished"));
+      assertThat(admin.query("all", "doc", "count(//a)").answer()).isEqualTo("1");
+    }
+  }
+
+  private List<String> whole() {
+    return folder.keySet().stream()
+        .filter(it -> it.startsWith("backups/"))
+        .map(it -> it.substring("backups/".length()))
+        .sorted()
+        .toList();
   }
 
   private static boolean isChunk(Path file) {
@@ -94,33 +204,74 @@ class ClusterBackupTest {
   }
 
   private JsonNode run(ApiUser user, String route, String key) {
-    Map<String, Object> answers = new HashMap<>();
-    while (true) {
-      JsonNode body = ApiUser.MAPPER.valueToTree(Map.of("target", "client", "answers", answers));
-      ApiUser.Reply reply = user.send("POST", route, body.toString(), "Idempotency-Key", key);
-      if (reply.status() != 202) {
-        return reply.expect(200);
-      }
-      answers.clear();
-      for (JsonNode step : reply.json().path("steps")) {
-        answers.put(step.path("id").asText(), Base64.getEncoder().encodeToString(take(step)));
+    return new Call(user, route, key, Map.of()).end().expect(200);
+  }
+
+  /** A request that is repeated, with the answers to its steps. */
+  private final class Call {
+    private final ApiUser user;
+    private final String route;
+    private final String key;
+    private final Map<String, Object> body;
+
+    Call(ApiUser user, String route, String key, Map<String, Object> options) {
+      this.user = user;
+      this.route = route;
+      this.key = key;
+      body = new HashMap<>(options);
+      body.put("target", "client");
+    }
+
+    ApiUser.Reply end() {
+      return send(_ -> false);
+    }
+
+    /** Goes on until it is asked for such a step, which it leaves for later. */
+    void until(Predicate<JsonNode> step) {
+      send(step).expect(202);
+    }
+
+    private ApiUser.Reply send(Predicate<JsonNode> stopsAt) {
+      while (true) {
+        String json = ApiUser.MAPPER.valueToTree(body).toString();
+        ApiUser.Reply reply = user.send("POST", route, json, "Idempotency-Key", key);
+        if (reply.json().at("/error/retryable").asBoolean()) {
+          continue;
+        }
+        if (reply.status() != 202 || reply.json().path("steps").valueStream().anyMatch(stopsAt)) {
+          return reply;
+        }
+        Map<String, Object> answers = new HashMap<>();
+        for (JsonNode step : reply.json().path("steps")) {
+          answers.put(step.path("id").asText(), answer(step));
+        }
+        body.put("answers", answers);
       }
     }
   }
 
-  /** Each file here is of one block. */
+  private Object answer(JsonNode step) {
+    boolean isMissing =
+        step.path("action").asText().equals("read")
+            && !folder.containsKey(step.path("path").asText());
+    return isMissing ? false : Base64.getEncoder().encodeToString(take(step));
+  }
+
+  /** Each file here is of one block. A listing is not in pages, as release 0.6.0 had it. */
   private byte[] take(JsonNode step) {
     String path = step.path("path").asText();
     switch (step.path("action").asText()) {
       case "list" -> {
         return folder.entrySet().stream()
-            .filter(it -> it.getKey().startsWith(path))
+            .filter(it -> it.getKey().startsWith(path) && !isUnlisted.test(it.getKey()))
             .map(it -> it.getKey().replaceFirst(".*/", "") + " " + it.getValue().size() + "\n")
             .collect(joining())
             .getBytes(US_ASCII);
       }
       case "read" -> {
-        return Objects.requireNonNull(folder.get(path)).toByteArray();
+        ByteString rest =
+            Objects.requireNonNull(folder.get(path)).substring(step.path("offset").asInt());
+        return rest.substring(0, Math.min(rest.size(), step.path("length").asInt())).toByteArray();
       }
       case "write" ->
           folder.put(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.cluster.ingest.proto.ListTask;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.cluster.remote.RawServer.Request;
+import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -233,6 +234,38 @@ final class RemoteFilesTest {
             ? head(400, "Content-Length: " + error.length()) + error
             : file(it, TEXT, TAG));
     assertThat(read("s3://data/a.csv")).isEqualTo(TEXT);
+  }
+
+  @Test
+  void noFileOfABackupIsASource() {
+    String chunk = "files/0a-chunk-0-18-0123abcd";
+    server.replyWith(it -> {
+      if (it.target().contains("list-type")) {
+        return page("b/" + chunk, TEXT.length(), "<IsTruncated>false</IsTruncated>");
+      }
+      return it.target().endsWith("a.csv")
+          ? head(302, "Location: /b/" + chunk, "Content-Length: 0")
+          : file(it, TEXT, TAG);
+    });
+    for (String source :
+        List.of(
+            "s3://data/b/",
+            "s3://data/b/" + chunk,
+            "s3://data/b/backups/20270110T214121719Z-e2d45ff53ffc",
+            server.url() + "/data/b/" + chunk.replace("-", "%2D"),
+            url)) {
+      assertThat(read(source)).as(source).startsWith("SOURCE_NOT_ALLOWED");
+    }
+  }
+
+  @Test
+  void anAuthorityThatIsReplacedIsNoLongerTrusted(@TempDir Path other) throws IOException {
+    server.replyWith(it -> file(it, TEXT, TAG));
+    List<String> sources = List.of(url, "s3://data/a.csv");
+    sources.forEach(it -> assertThat(read(it)).isEqualTo(TEXT));
+    var _ = ClusterSecrets.create(other, List.of());
+    Files.write(settings.resolveSibling("ca.pem"), Files.readAllBytes(other.resolve("ca.pem")));
+    sources.forEach(it -> assertThat(read(it)).startsWith("SOURCE_REFUSED"));
   }
 
   private void configure(String more) {
