@@ -321,7 +321,12 @@ public interface Catalog extends AutoCloseable {
   /** Removes every version and aborts the document's open uploads. Returns their numbers. */
   List<Version> removeDocument(String document);
 
-  void removeVersion(String document, long version);
+  default void removeVersion(String document, long version) {
+    removeVersion(document, version, false);
+  }
+
+  /** Unless it is forced, a user's removal doesn't take appends that shared a version with it. */
+  void removeVersion(String document, long version, boolean force);
 
   /**
    * Keeps only the newest versions of a document, now and at each commit; 0 keeps all. A restore

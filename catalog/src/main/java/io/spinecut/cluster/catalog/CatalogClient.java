@@ -378,11 +378,11 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public void removeVersion(String document, long version) {
+  public void removeVersion(String document, long version, boolean force) {
     if (version <= 0) {
       throw Refusals.noSuchVersion(document, version);
     }
-    send(once().setRemove(versionName(document, version)));
+    send(once().setRemove(versionName(document, version).setForce(force)));
   }
 
   @Override

@@ -103,7 +103,7 @@ final class EveryCommand {
 
   private void purge(String document) {
     append(document);
-    appendTogether(document);
+    appendTogether(document, "");
     catalog.pin(query(prefix + "purged", document), LEASE);
     catalog.beginResult(prefix + "purged", USER, LEASE);
     List<Version> erased = catalog.versions(document).subList(0, 1);
@@ -218,7 +218,8 @@ final class EveryCommand {
       case 30 -> catalog.acquireLease("chore", document, LEASE);
       case 31 -> catalog.resolve(document, 0, LEASE);
       case 32 -> sleep.accept(LEASE.toMillis() / 3);
-      case 33, 34, 35, 36, 37 -> append(document);
+      case 33, 34, 35, 36 -> append(document);
+      case 37 -> removeShared(document);
       case 38, 39 -> compact(document);
       case 40, 41 -> pinSeveral(query, document);
       case 42 -> addLimitedToken();
@@ -231,17 +232,32 @@ final class EveryCommand {
     return uploads.getLast();
   }
 
-  private void appendTogether(String document) {
+  private void removeShared(String document) {
+    appendTogether(document, random.nextInt(4) == 0 ? "unknown" : token);
+    takeTicket();
+    ask(
+        "remove { document: '%s' number: %s force: %s }",
+        document, latest(document), random.nextBoolean());
+  }
+
+  private void appendTogether(String document, String tokenId) {
     String base = catalog.resolve(document, 0, Duration.ZERO).getUploadId();
     Upload first = begin(document, "append" + requests++, OptionalLong.empty());
     Upload second = begin(document, "append" + requests++, OptionalLong.empty());
-    var joined = Command.Joined.newBuilder().setUploadId(second.getId()).setInfo(bytes("joined"));
+    var joined =
+        Command.Joined.newBuilder()
+            .setUploadId(second.getId())
+            .setInfo(bytes("joined"))
+            .setTokenId(tokenId);
+    var other =
+        Command.Joined.newBuilder()
+            .setUploadId(begin(document, "append" + requests++, OptionalLong.empty()).getId());
     catalog.commit(
         first.getId(),
         first.getAttempt(),
         placement().toBuilder().setAppended(true).build(),
         bytes(""),
-        new Catalog.Sharing(base, List.of(base), List.of(joined.build())));
+        new Catalog.Sharing(base, List.of(base), List.of(joined.build(), other.build())));
   }
 
   private void append(String document) {

@@ -50,6 +50,9 @@ final class ListCommand extends ClientCommand {
         reply.objects("documents").stream()
             .filter(each -> each.flag("retentionSuspended"))
             .forEach(this::noteSuspension);
+        reply.objects("documents").stream()
+            .filter(each -> each.has("appends"))
+            .forEach(this::noteSharing);
       }
     }
   }
@@ -58,6 +61,12 @@ final class ListCommand extends ClientCommand {
     terminal.hint(
         "a restore has suspended a retention; 'spinecut keep %s %d' confirms it"
             .formatted(each.text("document"), each.count("keepVersions")));
+  }
+
+  private void noteSharing(JsonObject each) {
+    terminal.hint(
+        "%d appends share version %d of %s"
+            .formatted(each.count("appends"), each.count("version"), each.text("document")));
   }
 
   private boolean isOfOthers() {

@@ -16,6 +16,11 @@ final class RemoveCommand extends ClientCommand {
   @Option(names = "--version", paramLabel = "N", description = "Remove only this version.")
   @Nullable Long version;
 
+  @Option(
+      names = "--force",
+      description = "With --version: even if it has the last copy of several writers' appends.")
+  boolean force;
+
   RemoveCommand(Terminal terminal) {
     super(terminal);
   }
@@ -25,7 +30,11 @@ final class RemoveCommand extends ClientCommand {
     if (version == null) {
       client().remove(document);
     } else {
-      client().change(new Request("DELETE", "documents", document).parameter("version", version));
+      client()
+          .change(
+              new Request("DELETE", "documents", document)
+                  .parameter("version", version)
+                  .parameter("force", force ? true : null));
     }
   }
 }

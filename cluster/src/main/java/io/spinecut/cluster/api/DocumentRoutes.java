@@ -100,7 +100,7 @@ public final class DocumentRoutes {
 
   private void remove(Context context, Caller caller) throws IOException {
     Requests.allowNoBody(context);
-    Requests.allowOnly(context, "version", Tickets.PARAMETER);
+    Requests.allowOnly(context, "version", "force", Tickets.PARAMETER);
     OptionalLong version = Requests.version(context);
     String name = name(context, caller);
     List<Long> removed =
@@ -114,7 +114,7 @@ public final class DocumentRoutes {
               if (version.isEmpty()) {
                 return it.removeDocument(name).stream().map(Version::getNumber).toList();
               }
-              it.removeVersion(name, version.getAsLong());
+              it.removeVersion(name, version.getAsLong(), Requests.flag(context, "force"));
               return List.of(version.getAsLong());
             });
     ObjectNode body = Json.object().put("document", name).put("removed", true);

@@ -51,6 +51,9 @@ final class Json {
             .put("chunks", info.chunks())
             .put("sourceBytes", info.sourceBytes())
             .put("storedBytes", info.storedBytes());
+    if (version.getAppends() > 0) {
+      json.put("appends", version.getAppends());
+    }
     info.origin().ifPresent(origin -> put(origin, json));
     if (info.skipped().count() > 0) {
       json.set(SkippedJson.MEMBER, MAPPER.valueToTree(SkippedJson.write(info.skipped())));

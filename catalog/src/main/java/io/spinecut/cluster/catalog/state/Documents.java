@@ -336,13 +336,40 @@ final class Documents implements QueryVersions.Source {
 
   /** Makes an upload the next version of its document. */
   Version add(Upload upload, Command.Commit commit) {
-    return add(
-        upload,
-        commit,
+    Version.Builder version =
         Version.newBuilder()
             .setNumber(nextNumber(upload.getDocument()))
             .setUser(upload.getUser())
-            .setCommittedAt(timeline.wallMillis()));
+            .setCommittedAt(timeline.wallMillis());
+    if (timeline.isFormat8() && commit.getJoinedCount() > 1) {
+      version.setAppends(commit.getJoinedCount()).setLastSharedNumber(version.getNumber());
+    } else if (!commit.getBase().isEmpty()) {
+      version.setLastSharedNumber(document(upload.getDocument()).getLatest().getLastSharedNumber());
+    }
+    return add(upload, commit, version);
+  }
+
+  /**
+   * A writer who removes the version that its append was given expects to undo only that append. An
+   * earlier version may go, since the latest has its appends or has replaced them.
+   */
+  void checkSharedAppendsStay(String name, long number) {
+    Document document = document(name);
+    Version latest = document.getLatest();
+    long shared = latest.getLastSharedNumber();
+    if (number == latest.getNumber()
+        && shared > 0
+        && numbers(name, Math.max(shared, document.getFirstNumber()), number, 1).isEmpty()) {
+      throw Refusals.conflict(
+          "SHARED_VERSION",
+          "Version %s of '%s' has the last copy of %s, which may be other writers'. To remove them all, add --force (force=true). An update can delete single rows."
+              .formatted(
+                  number,
+                  name,
+                  shared == number
+                      ? "the " + latest.getAppends() + " appends that share it"
+                      : "the appends that shared version " + shared));
+    }
   }
 
   long nextNumber(String name) {

@@ -49,7 +49,13 @@ final class Preconditions {
     Precondition precondition = command.getPrecondition();
     checkNotRevoked(precondition.getTokenId());
     switch (command.getActionCase()) {
-      case REMOVE -> checkRemoval(precondition, command.getRemove());
+      case REMOVE -> {
+        Command.VersionName removal = command.getRemove();
+        checkRemoval(precondition, removal);
+        if (!removal.getForce()) {
+          documents.checkSharedAppendsStay(removal.getDocument(), removal.getNumber());
+        }
+      }
       case ON_PURGE ->
           checkRemoval(
               precondition,

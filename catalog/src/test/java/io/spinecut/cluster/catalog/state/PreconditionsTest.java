@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Users' changes that reach the catalog late, twice, or at the same moment as another. */
@@ -126,6 +127,34 @@ class PreconditionsTest {
         "TOKEN_INVALID",
         () -> catalog.commit(batch.getId(), 1, placement(), ByteString.EMPTY, sharing));
     assertThat(versions()).hasSize(2);
+  }
+
+  @Test
+  void theLastCopyOfAppendsThatSharedAVersionGoesOnlyByForce() {
+    assertThat(append(2).getAppends()).isEqualTo(2);
+    assertRefused("SHARED_VERSION", () -> withTicket().removeVersion("doc", 3));
+    append(0);
+    append(0);
+    withTicket().removeVersion("doc", 5);
+    withTicket().removeVersion("doc", 3);
+    assertRefused("SHARED_VERSION", () -> withTicket().removeVersion("doc", 4));
+    long whole = ingest(catalog, "doc").getNumber();
+    withTicket().removeVersion("doc", whole);
+    withTicket().removeVersion("doc", 4, true);
+    withTicket().removeVersion("doc", 2);
+    assertThat(versions()).containsExactly(1L);
+  }
+
+  private Version append(int joined) {
+    String base = catalog.resolve("doc", 0, Duration.ZERO).getUploadId();
+    List<Command.Joined> others =
+        Stream.generate(() -> begin(catalog, "doc", "").getId())
+            .limit(joined)
+            .map(id -> Command.Joined.newBuilder().setUploadId(id).build())
+            .toList();
+    var sharing = new Catalog.Sharing(base, List.of(base), others);
+    return catalog.commit(
+        begin(catalog, "doc", "").getId(), 1, placement(), ByteString.EMPTY, sharing);
   }
 
   @Test
