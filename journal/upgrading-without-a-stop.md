@@ -65,3 +65,22 @@ Two places took "another engine" to mean "an earlier one".
 - The two engines have separate budgets for caches and groups. Only the guard on the real heap sees both.
 - A stop doesn't drain: a worker's running tasks go to other copies, and a coordinator's clients to another.
 - Waits through an upgrade of the busy hour, on separate machines, have not been measured.
+
+## Taken out before it was released
+
+0.6.0 was released from a commit without any of this, so it could first have served the step from 0.7.0 to 0.8.0. A tester then tried it against real builds.
+
+| From, to | Seen |
+|---|---|
+| 0.6.0, this code, by the manual | Every query failed with `CHUNK_UNAVAILABLE` once a chunk's three workers were upgraded, while `status` said that all was well. 0.6.0 keeps no engine |
+| this code, the same with the next numbers | It worked: 287 appends, 549 checked queries, no error at a retrying client, and a longest wait of 4 s |
+| the same, with three workers added on the way | New chunks got all their copies on those, so old coordinators couldn't read an acknowledged document |
+| 0.5.0 beside this code | The old node wasn't refused, since it sends no header, and 10 of 12 ingests got a final 500 |
+
+| Option | Verdict |
+|---|---|
+| Keep it, and say that it begins with 0.7.0 | Two rows of the manual's table were false, and nothing but a rule held a new format back |
+| Finish it: place copies by engine, hold formats back in code, drain at a stop | New work on a feature, in a round for bugs. No real pair of releases exists to test it on |
+| **Take it out** | An upgrade stops every node, as in every release so far. About 1,400 lines go, with `check faults --roll` |
+
+The code is in the history, at 085aed0b. The two fixes under "Found on the way" stay, as far as they concern earlier releases.

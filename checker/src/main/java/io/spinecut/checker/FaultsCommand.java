@@ -11,7 +11,6 @@ import io.spinecut.checker.load.SourceServer;
 import io.spinecut.checker.load.Workload;
 import io.spinecut.checker.nemesis.Fault;
 import io.spinecut.checker.nemesis.Nemesis;
-import io.spinecut.checker.nemesis.RollingUpgrade;
 import io.spinecut.checker.rig.Copies;
 import io.spinecut.checker.rig.Isolation;
 import io.spinecut.checker.rig.Rig;
@@ -81,14 +80,6 @@ final class FaultsCommand extends RecordingCommand {
               + " while this build converts them.")
   @Nullable Path from;
 
-  @Option(
-      names = "--roll",
-      description =
-          "Upgrade node by node, under the load, to a stand-in for the next release, or with"
-              + " --from to this build. The faults come"
-              + " while coordinators of both releases serve.")
-  boolean roll;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (isolate && !Isolation.isActive()) {
@@ -112,7 +103,7 @@ final class FaultsCommand extends RecordingCommand {
     String first = from == null ? Shell.CLASS_PATH : from.toAbsolutePath().toString();
     try (Rig rig = new Rig(folder, SMALL_SLICE_BYTES * scale, "", first, history)) {
       Shelf shelf = new Shelf();
-      if (!awaitStart(rig) || (from != null && !roll && !upgrade(rig, shelf))) {
+      if (!awaitStart(rig) || (from != null && !upgrade(rig, shelf))) {
         return;
       }
       // An isolated machine has a loopback of its own.
@@ -126,8 +117,6 @@ final class FaultsCommand extends RecordingCommand {
           workload.purgeToo();
         }
         Nemesis nemesis = new Nemesis(rig, workload, kinds, seed);
-        RollingUpgrade.Interlude faults =
-            () -> nemesis.run(count, Duration.ofMinutes(minutes), System.err::println);
         Deadline.Trouble empty =
             () ->
                 workload.shelf().versions().size() < 3
@@ -135,7 +124,7 @@ final class FaultsCommand extends RecordingCommand {
                     : Optional.empty();
         if (Deadline.await(
                 history, Promise.RECOVERS_UNATTENDED, "after the first ingest began", empty)
-            && (roll ? new RollingUpgrade(rig, nemesis, seed).run(faults) : faults.run())
+            && nemesis.run(count, Duration.ofMinutes(minutes), System.err::println)
             && (from == null || awaitConversion(rig, nemesis))
             && workload.awaitCompaction()
             && workload.awaitProjection()

@@ -24,17 +24,6 @@ class ShortRunTest {
   }
 
   @Test
-  void keepsEveryPromiseThroughARollingUpgrade(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
-      throws IOException {
-    int status = Main.run("faults", "--dir=" + dir, "--roll", "--faults=0", "--rest=1000");
-
-    Path history = dir.resolve("history.jsonl");
-    assertThat(status).as("%s:%n%s", history, Verifier.verify(List.of(history))).isZero();
-    assertThat(History.read(history)).filteredOn(Event.Injection.class::isInstance).hasSize(10);
-    assertThat(dir.resolve("w1.log")).content().contains("loaded the previous engine");
-  }
-
-  @Test
   void keepsEveryPromiseUnderTheFaultsThatNeedNoRoot(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
     int status =

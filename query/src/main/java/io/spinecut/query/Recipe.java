@@ -38,11 +38,6 @@ record Recipe(Plan plan, Guarding guarding, byte[] shared) {
   private static final int STRING = 1;
   private static final int LIST = 2;
 
-  /** The checker makes its stand-in for the next release by changing what this returns. */
-  static int engine() {
-    return ENGINE_VERSION;
-  }
-
   /**
    * @param columns of a table, which has the same ones on every document
    */
@@ -75,7 +70,7 @@ record Recipe(Plan plan, Guarding guarding, byte[] shared) {
    */
   byte[] bytes(long layout, Arguments arguments, byte[] shelf) {
     return Wire.encode(out -> {
-      Wire.writeLong(out, engine());
+      Wire.writeLong(out, ENGINE_VERSION);
       out.writeLong(layout);
       Wire.writeBytes(out, shared);
       Wire.writeBytes(out, shelf);
@@ -88,7 +83,7 @@ record Recipe(Plan plan, Guarding guarding, byte[] shared) {
    */
   byte[] question(Arguments arguments) {
     return Wire.encode(out -> {
-      Wire.writeLong(out, engine());
+      Wire.writeLong(out, ENGINE_VERSION);
       Wire.writeBytes(
           out, Arrays.copyOf(shared, shared.length - Wire.encode(plan.shortcuts()::write).length));
       writeValues(arguments.values(), out);
@@ -97,7 +92,7 @@ record Recipe(Plan plan, Guarding guarding, byte[] shared) {
 
   static Plan follow(DataInput in, KeptPlans<ByteBuffer, Plan> kept, Shelf.Opener shelves)
       throws IOException {
-    if (Wire.readLong(in) != engine()) {
+    if (Wire.readLong(in) != ENGINE_VERSION) {
       throw SpinecutException.unavailable(
           "ENGINE_MISMATCH", "this worker runs another version of the engine than the coordinator");
     }

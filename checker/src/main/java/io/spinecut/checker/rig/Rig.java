@@ -14,13 +14,10 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Five machines on this host, each with a voter and a worker, set up as docs/guide/deployment.md
@@ -59,11 +56,6 @@ public final class Rig implements AutoCloseable {
   private final Set<Integer> ports = new HashSet<>();
   private final Thread stopAtExit = new Thread(this::killAll, "stop-nodes");
   private final Api api;
-
-  /** Of the nodes that run another build than the rest, by their IDs. */
-  private final Map<String, String> classPaths = new ConcurrentHashMap<>();
-
-  private @Nullable String nextRelease;
   private int moves;
   private volatile String classPath;
   private volatile List<String> laterFlags = List.of();
@@ -150,9 +142,7 @@ public final class Rig implements AutoCloseable {
 
   private ProcessBuilder command(String id, List<String> prefix) {
     List<String> words = new ArrayList<>(prefix);
-    words.addAll(
-        spinecutOf(
-            classPaths.getOrDefault(id, classPath), "node", "--config", config(id).toString()));
+    words.addAll(spinecut("node", "--config", config(id).toString()));
     ProcessBuilder command =
         new ProcessBuilder(words)
             .redirectErrorStream(true)
@@ -171,35 +161,16 @@ public final class Rig implements AutoCloseable {
     }
   }
 
-  /**
-   * Starts a node that has ended, now and from now on, on this build. If the cluster began on that,
-   * it gets a stand-in for the next release.
-   */
-  public void startNextRelease(Node node) throws IOException {
-    if (nextRelease == null) {
-      nextRelease =
-          classPath.equals(Shell.CLASS_PATH)
-              ? NextRelease.build(dir.resolve("next-release"))
-              : Shell.CLASS_PATH;
-    }
-    classPaths.put(node.toString(), nextRelease);
-    node.start();
-  }
-
   private Path config(String id) {
     return dir.resolve(id + ".properties");
   }
 
   private List<String> spinecut(String... arguments) {
-    return spinecutOf(classPath, arguments);
-  }
-
-  private List<String> spinecutOf(String build, String... arguments) {
     List<String> flags = new ArrayList<>(NODE_FLAGS);
     flags.add("-Dspinecut.storage.maxSliceBytes=" + sliceBytes);
     flags.addAll(Shell.ARROW_FLAGS);
     flags.addAll(laterFlags);
-    List<String> words = Shell.spinecut(flags, build);
+    List<String> words = Shell.spinecut(flags, classPath);
     words.addAll(List.of(arguments));
     return words;
   }

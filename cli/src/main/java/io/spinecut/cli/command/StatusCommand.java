@@ -9,10 +9,7 @@ import io.spinecut.client.JsonObject;
 import io.spinecut.client.Request;
 import io.spinecut.client.SpinecutClient;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -84,9 +81,6 @@ final class StatusCommand extends ClientCommand {
                   purge.text("document"),
                   stage.equals("stopped") ? "stopped; run it again" : stage));
     }
-    for (String line : upgrade(status.json().objects("nodes"))) {
-      terminal.println(line);
-    }
     for (String warning : status.json().texts("warnings")) {
       terminal.println("warning: " + warning);
     }
@@ -134,22 +128,6 @@ final class StatusCommand extends ClientCommand {
 
   private static boolean hasNames(ClusterStatus status) {
     return status.json().object("chunks").count("unavailable") > 0 && status.leader().isPresent();
-  }
-
-  /** Says which nodes run which release, if they differ. */
-  private static List<String> upgrade(List<JsonObject> nodes) {
-    Map<String, List<String>> byRelease = new TreeMap<>();
-    for (JsonObject node : nodes) {
-      if (node.has("release") && !node.text("release").isEmpty()) {
-        byRelease
-            .computeIfAbsent(node.text("release"), _ -> new ArrayList<>())
-            .add(node.text("id"));
-      }
-    }
-    List<String> lines = new ArrayList<>(List.of("upgrade in progress:"));
-    byRelease.forEach(
-        (release, ids) -> lines.add("  %s on %s".formatted(release, String.join(", ", ids))));
-    return byRelease.size() < 2 ? List.of() : lines;
   }
 
   private static String conversion(JsonObject left) {

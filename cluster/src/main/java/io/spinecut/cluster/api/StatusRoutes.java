@@ -145,7 +145,6 @@ public final class StatusRoutes {
                     ? view.suspendedRetentions(caller::sees)
                     : view.suspendedRetentions());
     warnings.get().forEach(warning -> body.withArrayProperty("warnings").add(warning));
-    Releases.warning(status).ifPresent(warning -> body.withArrayProperty("warnings").add(warning));
     if (view.unrestoredDocuments() > 0 && !isLimited(caller)) {
       body.withArrayProperty("warnings")
           .add(
@@ -159,7 +158,6 @@ public final class StatusRoutes {
                 .addObject()
                 .put("document", purge.getDocument())
                 .put("stage", Purger.stageOf(purge)));
-    Releases.count(status).forEach(body.putObject("releases")::put);
     body.putObject("catalog")
         .put("leader", status.leader())
         .put("voters", status.voters().size())
@@ -202,13 +200,13 @@ public final class StatusRoutes {
           .put("rack", "")
           .put("address", voter.getPeer().getAddress())
           .put("state", CatalogAdmin.counts(voter) ? "up" : "down")
-          .put("release", voter.getRelease())
           .put("voter", Json.word(voter.getState()))
           .put("freeBytes", 0);
     }
     for (ClusterStatus.Seen seen : status.members()) {
-      ObjectNode node = nodes.addObject();
-      node.put("id", seen.member().getId())
+      nodes
+          .addObject()
+          .put("id", seen.member().getId())
           .put("role", Json.word(seen.member().getRole()))
           .put("machine", seen.member().getMachine())
           .put("rack", seen.member().getRack())
@@ -216,7 +214,6 @@ public final class StatusRoutes {
           .put("state", status.state(seen))
           .put("warming", seen.heartbeat().map(Heartbeat::getWarming).orElse(false))
           .put("freeBytes", seen.heartbeat().map(Heartbeat::getFreeBytes).orElse(0L));
-      Releases.describe(seen, node);
     }
     Json.reply(context, 200, body);
   }

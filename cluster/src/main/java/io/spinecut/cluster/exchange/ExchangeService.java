@@ -15,9 +15,6 @@ import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.Chore;
-import io.spinecut.cluster.upgrade.PreviousEngine;
-import io.spinecut.query.EngineVersion;
-import io.spinecut.query.exchange.LostInput;
 import io.spinecut.query.exchange.RunStore;
 import io.spinecut.query.exchange.Site;
 import io.spinecut.tree.error.SpinecutException;
@@ -46,7 +43,6 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
   private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(200);
 
   private final RunStore runs;
-  private final PreviousEngine previous;
   private final Channels channels;
   private final Site site;
   private final ServingThreads merging;
@@ -55,14 +51,7 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
   private final Chore greeting;
 
   public ExchangeService(String worker, RunStore runs, NodeIdentity identity, int threads) {
-    this(worker, runs, identity, threads, PreviousEngine.NONE);
-  }
-
-  /** Also serves the runs of the previous release's engine. */
-  public ExchangeService(
-      String worker, RunStore runs, NodeIdentity identity, int threads, PreviousEngine previous) {
     this.runs = runs;
-    this.previous = previous;
     channels = Channels.forExchanges(identity);
     site = new Site(worker, runs, new OtherWorkers(channels));
     merging = new ServingThreads(threads, HUNG_READ);
@@ -98,8 +87,7 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
     reply.setOnCancelHandler(() -> {});
     var _ =
         merging
-            .read(() ->
-                serve(request.getEngine(), request.getRequest().toByteArray(), reply::isCancelled))
+            .read(() -> serve(request.getRequest().toByteArray(), reply::isCancelled))
             .thenAcceptAsync(table -> send(table, reply), RpcServer.networkThread())
             .whenComplete((_, failure) -> {
               if (failure != null) {
@@ -123,10 +111,10 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
    * This worker's own tasks may fill its heap for a moment, until they run one at a time. That must
    * not fail another worker's task, which would fare no better anywhere else.
    */
-  private byte[] serve(int engine, byte[] request, BooleanSupplier cancelled) {
+  private byte[] serve(byte[] request, BooleanSupplier cancelled) {
     for (int attempt = 1; !cancelled.getAsBoolean(); attempt++) {
       try {
-        return serve(engine, request);
+        return runs.serve(request);
       } catch (SpinecutException e) {
         if (!Heap.isFull(e) || attempt == ATTEMPTS_ON_A_FULL_HEAP) {
           throw e;
@@ -137,31 +125,16 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
     return new byte[0];
   }
 
-  /** Releases before 0.6.0 name no engine. */
-  private byte[] serve(int engine, byte[] request) {
-    if (engine == 0 || engine == EngineVersion.own()) {
-      return runs.serve(request);
-    }
-    if (!previous.is(engine)) {
-      throw LostInput.error("this worker no longer has the engine that held the groups");
-    }
-    return previous.call(it -> it.serve(request));
-  }
-
   @Override
   public void keep(Exchanges exchanges, StreamObserver<Done> reply) {
     exchanges.getIdsList().forEach(runs::keep);
-    previous.ifLoaded(it -> exchanges.getIdsList().forEach(it::keep));
     Replies.unary(reply, Done::getDefaultInstance);
   }
 
   @Override
   public void drop(Exchanges exchanges, StreamObserver<Done> reply) {
     // Freeing a large file takes a while.
-    Thread.startVirtualThread(() -> {
-      exchanges.getIdsList().forEach(runs::drop);
-      previous.ifLoaded(it -> exchanges.getIdsList().forEach(it::drop));
-    });
+    Thread.startVirtualThread(() -> exchanges.getIdsList().forEach(runs::drop));
     Replies.unary(reply, Done::getDefaultInstance);
   }
 

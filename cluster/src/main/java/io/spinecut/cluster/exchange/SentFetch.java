@@ -17,7 +17,6 @@ import io.spinecut.cluster.exchange.proto.FetchRequest;
 import io.spinecut.cluster.exchange.proto.Portion;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcErrors;
-import io.spinecut.query.EngineVersion;
 import io.spinecut.query.exchange.LostInput;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
@@ -82,10 +81,7 @@ final class SentFetch extends ClientCall.Listener<Portion> {
     call.start(this, new Metadata());
     call.request(Integer.MAX_VALUE);
     call.sendMessage(
-        FetchRequest.newBuilder()
-            .setEngine(EngineVersion.own())
-            .setRequest(UnsafeByteOperations.unsafeWrap(request))
-            .build());
+        FetchRequest.newBuilder().setRequest(UnsafeByteOperations.unsafeWrap(request)).build());
     call.halfClose();
     var _ =
         result.whenComplete((table, _) -> {

@@ -150,9 +150,8 @@ public final class Node implements AutoCloseable {
     }
     Node node = start(config, UnaryOperator.identity(), routes);
     if (node.worker != null) {
-      node.parts.add(IdleMemory.start(node.worker.dropCaches(), node.worker.tasks()::calls));
+      node.parts.add(IdleMemory.start(node.worker.runner()::forget, node.worker.tasks()::calls));
       LastWord.prepare(node.worker.tasks()::blameRunningTasks);
-      Worker.keepEngine(config);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     throw SpinecutException.unavailable("NODE_STOPPED", node.failure.join());

@@ -2,7 +2,6 @@ package io.spinecut.cluster.node;
 
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.catalog.proto.Member;
-import io.spinecut.cluster.rpc.Release;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
@@ -124,7 +123,7 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase implements RpcSer
             registered = false;
           }
           link.voters().hearOfSeats(request.getVotersList());
-          return heartbeat.get().toBuilder().setBoot(boot).setRelease(Release.name()).build();
+          return heartbeat.get().toBuilder().setBoot(boot).build();
         });
   }
 }

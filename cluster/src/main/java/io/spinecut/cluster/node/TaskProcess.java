@@ -44,10 +44,6 @@ final class TaskProcess implements AutoCloseable {
   private long tasks;
 
   TaskProcess() {
-    this(System.getProperty("java.class.path"));
-  }
-
-  TaskProcess(String classPath) {
     this(
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -57,7 +53,7 @@ final class TaskProcess implements AutoCloseable {
             "-XX:+UseSerialGC",
             "-Xmx" + (Runtime.getRuntime().maxMemory() >> 20) + "m",
             "-cp",
-            classPath,
+            System.getProperty("java.class.path"),
             TaskProcess.class.getName()));
   }
 

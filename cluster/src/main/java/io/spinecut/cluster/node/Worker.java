@@ -17,10 +17,6 @@ import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.OpenChunk;
 import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.WorkerStore;
-import io.spinecut.cluster.upgrade.KeptEngine;
-import io.spinecut.cluster.upgrade.PreviousEngine;
-import io.spinecut.cluster.upgrade.TaskEngine;
-import io.spinecut.query.EngineVersion;
 import io.spinecut.query.ReadAhead;
 import io.spinecut.query.TaskRunner;
 import io.spinecut.query.exchange.ExchangeSettings;
@@ -28,27 +24,19 @@ import io.spinecut.query.exchange.LostInput;
 import io.spinecut.query.exchange.RunStore;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Puts a worker together: its files, its task pool and its port. */
 final class Worker {
   /** What the node's process has to reach. */
-  record Started(Runnable dropCaches, TaskService tasks) {}
+  record Started(TaskRunner runner, TaskService tasks) {}
 
   private static final Duration SHORTEST_IDLE = Duration.ofMillis(200);
-
-  private static final String ENGINES = "engines";
-  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
   private Worker() {}
 
@@ -75,45 +63,29 @@ final class Worker {
     RunStore runs =
         new RunStore(
             config.dir().resolve("spill"), ExchangeSettings.memoryBytes(), store::freeBytes);
-    PreviousEngine previous = parts.add(previousEngine(config, store));
     var exchange =
-        parts.add(
-            new ExchangeService(config.id(), runs, identity, config.workerThreads(), previous));
+        parts.add(new ExchangeService(config.id(), runs, identity, config.workerThreads()));
     TaskRunner practising = new TaskRunner();
     Practice practice =
         new Practice(
-            new EitherEngine(
-                new ReadingAhead(
-                    engine(store, practising, parts.add(new TaskProcess())),
-                    store,
-                    new ReadAhead(practising)),
-                engine(store, previous, /* isPractice= */ true),
-                previous));
+            new ReadingAhead(
+                engine(store, practising, parts.add(new TaskProcess())),
+                store,
+                new ReadAhead(practising)));
     if (config.warmup()) {
       warmup.start(identity, practice);
     }
     ResultWorker results = parts.add(new ResultWorker(store, transfers, config.workerThreads()));
     TaskRunner runner = new TaskRunner(results.shelves(), exchange.site());
-    Runnable dropCaches =
-        () -> {
-          runner.forget();
-          previous.ifLoaded(TaskEngine::forget);
-        };
     TaskService tasks =
         parts.add(
             new TaskService(
-                new EitherEngine(
-                    new ReadingAhead(
-                        faults.apply(engine(store, runner, parts.add(new TaskProcess()))),
-                        store,
-                        new ReadAhead(runner)),
-                    engine(store, previous, /* isPractice= */ false),
-                    previous),
-                (shared, outputs) ->
-                    previous.planned(shared)
-                        ? previous.call(it -> it.merge(shared, outputs))
-                        : runner.merge(shared, outputs),
-                dropCaches,
+                new ReadingAhead(
+                    faults.apply(engine(store, runner, parts.add(new TaskProcess()))),
+                    store,
+                    new ReadAhead(runner)),
+                runner::merge,
+                runner::forget,
                 config.workerThreads(),
                 rightOfWay));
     warmup.keepTo(new IdleGate(SHORTEST_IDLE, tasks::calls));
@@ -131,7 +103,6 @@ final class Worker {
                     .setSpilledBytes(runs.usage().spilledBytes())
                     .setCorruptCopies(store.corruptCopies())
                     .setCalls(tasks.calls())
-                    .addAllEngines(previous.versions())
                     .build());
     List<BindableService> services = new ArrayList<>(storage.services());
     services.add(results);
@@ -144,96 +115,42 @@ final class Worker {
     RpcServer server =
         parts.add(RpcServer.start(config.host(), config.port(), identity, services, link.fence()));
     parts.add(presence.announce(server.address(), new Twins(transfers, link.fence(), onStop)));
-    return new Started(dropCaches, tasks);
-  }
-
-  /** Leaves this release's engine for the next one to run. A worker serves even if that fails. */
-  static void keepEngine(NodeConfig config) {
-    try {
-      KeptEngine.running(EngineVersion.own()).keepIn(config.dir().resolve(ENGINES));
-    } catch (IOException e) {
-      LOG.warn("cannot keep this engine for an upgrade; restart before one: {}", e.toString());
-    }
-  }
-
-  private static PreviousEngine previousEngine(NodeConfig config, WorkerStore store) {
-    return new PreviousEngine(
-        KeptEngine.before(EngineVersion.own(), config.dir().resolve(ENGINES)).orElse(null),
-        Map.of(
-            TaskEngine.WORKER, config.id(),
-            TaskEngine.DISK, Long.toString(store.diskId()),
-            TaskEngine.THREADS, Integer.toString(config.workerThreads()),
-            TaskEngine.SECRETS, config.secrets().toString(),
-            TaskEngine.SPILL_FOLDER, config.dir().resolve("spill").toString()),
-        store::freeBytes);
+    return new Started(runner, tasks);
   }
 
   private static TaskService.Engine engine(
       WorkerStore store, TaskRunner runner, TaskProcess apart) {
-    return (upload, task, shared, cancelled) ->
-        upload.equals(Reducers.NO_UPLOAD)
-            ? reduce(task, input -> runner.reduce(shared, task.getChunk(), input, cancelled))
-            : read(
-                store,
-                upload,
-                task,
-                (copy, input) ->
-                    task.getSuspect()
-                        ? apart.run(shared, copy.bytes(), input)
-                        : runner.run(shared, task.getChunk(), copy.chunk(), input, cancelled));
-  }
-
-  private static TaskService.Engine engine(
-      WorkerStore store, PreviousEngine previous, boolean isPractice) {
-    return (upload, task, shared, cancelled) ->
-        previous.call(engine ->
-            upload.equals(Reducers.NO_UPLOAD)
-                ? reduce(task, input -> engine.reduce(shared, task.getChunk(), input, cancelled))
-                : read(
-                    store,
-                    upload,
-                    task,
-                    (copy, input) ->
-                        task.getSuspect()
-                            ? engine.runApart(shared, copy.bytes(), input)
-                            : engine.run(
-                                shared,
-                                task.getChunk(),
-                                copy.chunk(),
-                                copy.bytes(),
-                                input,
-                                isPractice,
-                                cancelled)));
-  }
-
-  /** Runs a task on its chunk and its input. */
-  private static byte[] read(
-      WorkerStore store,
-      String upload,
-      TaskRequest.Task task,
-      BiFunction<OpenChunk, byte[], byte[]> work) {
-    try (OpenChunk copy = open(store, upload, task)) {
-      Heap.expect(task.getInput().size());
-      byte[] input = task.getInput().toByteArray();
-      return WorkerStore.readMapping(() -> work.apply(copy, input));
-    } catch (SpinecutException e) {
-      if (e.kind() == SpinecutException.Kind.CORRUPT) {
-        // The check reads the whole file, and the task must not wait for it.
-        Thread.ofVirtual()
-            .name("recheck")
-            .start(() -> TaskFile.of(upload, task).reportCorrupt(store));
+    return (upload, task, shared, cancelled) -> {
+      if (upload.equals(Reducers.NO_UPLOAD)) {
+        return reduce(runner, task, shared, cancelled);
       }
-      throw e;
-    }
+      try (OpenChunk copy = open(store, upload, task)) {
+        Heap.expect(task.getInput().size());
+        byte[] input = task.getInput().toByteArray();
+        return WorkerStore.readMapping(() ->
+            task.getSuspect()
+                ? apart.run(shared, copy.bytes(), input)
+                : runner.run(shared, task.getChunk(), copy.chunk(), input, cancelled));
+      } catch (SpinecutException e) {
+        if (e.kind() == SpinecutException.Kind.CORRUPT) {
+          // The check reads the whole file, and the task must not wait for it.
+          Thread.ofVirtual()
+              .name("recheck")
+              .start(() -> TaskFile.of(upload, task).reportCorrupt(store));
+        }
+        throw e;
+      }
+    };
   }
 
   /** A process apart could fetch nothing, so a task that may have ended workers isn't run. */
-  private static byte[] reduce(TaskRequest.Task task, Function<byte[], byte[]> work) {
+  private static byte[] reduce(
+      TaskRunner runner, TaskRequest.Task task, byte[] shared, BooleanSupplier cancelled) {
     if (task.getSuspect()) {
       throw LostInput.error("merging these groups may have ended a worker");
     }
     Heap.expect(task.getInput().size());
-    return work.apply(task.getInput().toByteArray());
+    return runner.reduce(shared, task.getChunk(), task.getInput().toByteArray(), cancelled);
   }
 
   /** What is wrong with this worker's copy must never be recorded as the query's own error. */

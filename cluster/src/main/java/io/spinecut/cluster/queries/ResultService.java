@@ -311,8 +311,7 @@ public final class ResultService {
    */
   public void release(QueryEntry entry, Catalog conditional) {
     List<ResultName> names = new ArrayList<>();
-    // During an upgrade, the next release may have stored them.
-    for (int engine = 0; engine <= Outcomes.ENGINE + 1; engine++) {
+    for (int engine = 0; engine <= Outcomes.ENGINE; engine++) {
       names.add(ResultName.of(entry, engine, false));
       names.add(ResultName.of(entry, engine, true));
     }

@@ -7,9 +7,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
-import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.scheduler.proto.Part;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
@@ -28,8 +26,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RpcServerTest {
   private final AtomicInteger served = new AtomicInteger();
@@ -70,33 +66,6 @@ class RpcServerTest {
       assertThat(error.code()).isEqualTo("BAD_THING");
       assertThat(error.kind()).isEqualTo(SpinecutException.Kind.INVALID);
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {-2, -1, 0, 1, 2, 54})
-  void onlyNeighbouringReleasesAreServed(int distance) {
-    Metadata headers = new Metadata();
-    headers.put(Release.HEADER, (Release.number() + distance) + " 9.9.9");
-    try (RpcServer server = server(TestIdentity.NODE);
-        Channels channels =
-            new Channels(TestIdentity.NODE, MetadataUtils.newAttachHeadersInterceptor(headers))) {
-      SpinecutException error = call(channels.get(server.address()));
-
-      if (Math.abs(distance) <= 1) {
-        assertThat(served).hasValue(1);
-      } else {
-        assertThat(served).hasValue(0);
-        assertThat(error.code()).isEqualTo("INCOMPATIBLE_RELEASE");
-        assertThat(error).hasMessageContainingAll("9.9.9", Release.name());
-      }
-    }
-  }
-
-  @Test
-  void theReleaseIsTheOneThatIsBuilt() {
-    assertThat(Path.of("../pom.xml"))
-        .content()
-        .contains("<version>" + Release.name() + "</version>");
   }
 
   @Test

@@ -154,7 +154,6 @@ public final class Channels implements AutoCloseable {
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .executor(callbacks)
             .intercept(interceptors)
-            .intercept(Release.announcing())
             .intercept(trunk)
             .addTransportFilter(watch)
             .proxyDetector(_ -> null)

@@ -130,7 +130,6 @@ public final class RpcServer implements AutoCloseable {
     services.forEach(builder::addService);
     builder.addService(trunks);
     List.of(interceptors).forEach(builder::intercept);
-    builder.intercept(Release.checking());
     try {
       return new RpcServer(host, builder.build().start(), handlers);
     } catch (IOException e) {

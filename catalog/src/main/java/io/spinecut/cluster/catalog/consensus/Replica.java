@@ -12,7 +12,6 @@ import io.spinecut.cluster.catalog.proto.Seat;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.CatalogState;
-import io.spinecut.cluster.rpc.Release;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.time.Duration;
@@ -496,7 +495,6 @@ final class Replica implements AutoCloseable {
         .setName(PeerIds.name(self.getId()))
         .setPeer(self)
         .setMachine(machine)
-        .setRelease(Release.name())
         .setState(state())
         .setTerm(division.getInfo().getCurrentTerm())
         .setLastIndex(division.getRaftLog().getNextIndex() - 1)
