@@ -69,14 +69,14 @@ export class Cluster {
   }
 
   /**
-   * A removal or a retention, which needs a ticket.
+   * A removal, a purge or a retention, which needs a ticket.
    * @param {string} method
    * @param {string} path
    * @param {string} [body]
    */
   async change(method, path, body) {
     const { ticket } = await this.call("GET", "ticket");
-    await this.call(method, `${path}?ticket=${ticket}`, body);
+    return this.call(method, `${path}?ticket=${ticket}`, body);
   }
 }
 

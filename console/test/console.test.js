@@ -407,6 +407,59 @@ describe("the console, on a real cluster", () => {
     assert.equal(await tab.page.getByLabel("Version", { exact: true }).inputValue(), "2");
   });
 
+  test("so does one that a reload brings back", async () => {
+    await tab.run("chain", "count(//*[has-position(., 7)]) + 41");
+    await tab.scalar();
+    await tab.page.reload();
+    await tab.scalar();
+    assert.equal(await tab.page.getByLabel("Version", { exact: true }).inputValue(), "2");
+  });
+
+  test("choosing from the history keeps parameters that weren't run", async () => {
+    const query = "declare variable $least external; $least + 2";
+    await tab.page.getByLabel("Parameters").fill('{"least": 1}');
+    await tab.run("forum", query);
+    assert.equal(await tab.scalar(), "3");
+    await tab.page.getByLabel("Parameters").fill('{"least": 77}');
+    await tab.card("History").getByRole("button", { name: query }).click();
+    await tab.press("Restore");
+    assert.equal(await tab.page.getByLabel("Parameters").inputValue(), '{"least": 77}');
+  });
+
+  test("the form gets its last query from the ledger, and nothing after a purge", async () => {
+    const query = "declare variable $who external; count(//p[@by = ($who, 'erased-text')])";
+    await cluster.call("PUT", "documents/erasable", "<r><p by='erased-value'/></r>");
+    await tab.page.reload();
+    await tab.page.getByLabel("Parameters").fill('{"who": "erased-value"}');
+    await tab.run("erasable", query);
+    assert.equal(await tab.scalar(), "1");
+    const { url } = cluster;
+    const address = tab.page.url();
+    await tab.go("Cluster");
+    await tab.card("Nodes").waitFor();
+    await tab.go("Query");
+    await tab.page.waitForFunction(() => document.querySelector("textarea")?.value);
+    assert.equal(await tab.editor.inputValue(), query);
+    assert.equal(await tab.page.getByLabel("Parameters").inputValue(), '{"who": "erased-value"}');
+
+    await cluster.change("DELETE", "documents/erasable");
+    let purge = await cluster.change("POST", "documents/erasable/purge");
+    while (purge.state !== "done")
+      purge = await cluster.call("POST", "documents/erasable/purge/wait");
+    for (const place of [`${url}/#query`, address]) {
+      await tab.page.goto(place);
+      await tab.page.reload();
+      await tab.card("History").getByText("erasable").waitFor();
+      const values = await tab.page.evaluate(() => [
+        ...Object.values(sessionStorage),
+        ...Array.from(document.querySelectorAll("textarea, input"), (it) =>
+          Reflect.get(it, "value"),
+        ),
+      ]);
+      assert.doesNotMatch(values.join(), /erased/);
+    }
+  });
+
   test("a string that spells doc( doesn't close its nodes", async () => {
     await tab.run("markup", "//a[@t != 'doc (']");
     await tab.press("Children");
@@ -710,8 +763,9 @@ describe("the console, on a real cluster", () => {
     const rows = "<p by='b' n='2'/><p by='a' n='1'/><p by='b' n='3'/>";
     await cluster.call("PUT", "documents/keyed", `<r>${rows}</r>`);
     const definition = '{"rows": "//p", "key": "@by"}';
-    const { id } = await cluster.call("POST", "documents/keyed/projections", definition);
     await tab.page.goto(`${cluster.url}/#documents?document=keyed`);
+    await tab.card("Projections").getByText("None.").waitFor();
+    const { id } = await cluster.call("POST", "documents/keyed/projections", definition);
     const row = tab.card("Projections").getByRole("row", { name: `${id} ready` });
     assert.match(await row.innerText(), /\/\/p\s+@by\s+3\s+[\d.]+ K?B\s+0\s+a user/);
     await tab.photograph("projections");

@@ -9,7 +9,7 @@ const REFRESH_MILLIS = 2000;
 const HEADINGS = ["ID", "State", "Rows", "Key", "Row count", "Size", "Uses", "Chosen by"];
 
 /**
- * A document's projections, refreshed while any is to be built.
+ * A document's projections, which the cluster may build or drop at any time.
  *
  * @param {Pick<PageContext, "api" | "signal">} context
  * @param {string} document
@@ -19,19 +19,21 @@ export function projectionsCard({ api, signal }, document) {
   const ask = () =>
     api.call("GET", `documents/${encodeURIComponent(document)}/projections`, signal);
   const follow = async () => {
-    for (;;) {
-      /** @type {{projections: Projection[], guessing?: boolean}} */
-      const { projections, guessing } = await persistently(ask, signal, (error) =>
-        show(body, recovering(error)),
-      );
+    for (let drawn = ""; ; await pause(REFRESH_MILLIS, signal)) {
+      /** @type {{projections: Projection[]}} */
+      const { projections } = await persistently(ask, signal, (error) => {
+        drawn = "";
+        show(body, recovering(error));
+      });
+      // Drawing the same again would undo a selection.
+      if (drawn === JSON.stringify(projections)) continue;
+      drawn = JSON.stringify(projections);
       show(
         body,
         projections.length === 0
           ? placeholder("None. The cluster builds those that its queries would gain from.")
           : table(HEADINGS, [4, 5, 6], projections.map(row)),
       );
-      if (!guessing && projections.every(({ state }) => state !== "pending")) return;
-      await pause(REFRESH_MILLIS, signal);
     }
   };
   follow().catch((error) => show(body, problem(error)));

@@ -5,11 +5,14 @@ import { button, notice } from "../widgets.js";
 
 const STORE = "spinecut.drafts";
 
-/** What the form holds, and the texts that another pushed out of it before they were run. */
+/**
+ * What the form holds, and the texts that another pushed out of it before they were run. Of a query
+ * that the ledger has it keeps only the ID, since a purge can't reach the tab.
+ */
 export class Drafts {
   #restore;
-  /** @type {{current: Form | null, unrun: boolean, aside: Form[]}} */
-  #state = JSON.parse(sessionStorage.getItem(STORE) ?? '{"current":null,"unrun":false,"aside":[]}');
+  /** @type {{current: Form | null, id?: string, aside: Form[]}} */
+  #state = JSON.parse(sessionStorage.getItem(STORE) ?? '{"current":null,"aside":[]}');
   element = element("div", { class: "stack" });
 
   /** @param {(form: Form) => void} restore */
@@ -22,22 +25,39 @@ export class Drafts {
     return this.#state.current;
   }
 
+  /** Under which the current form was sent, if it was. */
+  get id() {
+    return this.#state.id;
+  }
+
   /**
    * @param {Form} form
-   * @param {boolean} unrun
+   * @param {string} [id] under which it is being sent
    */
-  keep(form, unrun) {
+  keep(form, id) {
     this.#state.current = form;
-    this.#state.unrun = unrun;
+    this.#state.id = id;
     this.#changed();
   }
 
-  /** @param {Form} form what is about to take the current one's place */
-  makeWayFor(form) {
-    const { current, unrun, aside } = this.#state;
-    if (current && unrun && current.query.trim() !== "" && current.query !== form.query) {
-      aside.unshift(current);
-    }
+  /**
+   * @param {Form} form
+   * @param {string} id under which the ledger has it
+   */
+  keepRecorded(form, id) {
+    this.keep({ ...form, query: "", parameters: "" }, id);
+  }
+
+  /**
+   * @param {Form} form what is about to take the current one's place
+   * @param {string} [id] its ID, if the ledger has it
+   */
+  makeWayFor(form, id) {
+    const { current, aside } = this.#state;
+    if (!current || current.query.trim() === "" || (id && id === this.id)) return;
+    const losesParameters =
+      current.parameters.trim() !== "" && current.parameters !== form.parameters;
+    if (current.query !== form.query || losesParameters) aside.unshift(current);
   }
 
   #changed() {

@@ -122,7 +122,25 @@ class QueryPage {
     this.element = element("div", { class: "columns" }, work, this.#history.element);
     const id = parameters.get("id");
     if (id) this.#follow(id, null);
-    else this.#history.refresh("");
+    else this.#recall(this.#drafts.id ?? "");
+  }
+
+  /** @param {string} id of the query that the form last held, whose text the ledger may have */
+  async #recall(id) {
+    const past = await this.#history.refresh(id);
+    if (!past) return;
+    const parameters = await this.#parametersOf(past);
+    if (this.#signal.aborted || this.#drafts.id !== id || this.#id !== "") return;
+    this.#fill({ ...this.#form, query: past.query, parameters });
+    this.#drafts.keepRecorded(this.#form, id);
+  }
+
+  /** @param {Heading} heading */
+  async #parametersOf({ id, query }) {
+    // If this fails, so does the request for the answer, which says why.
+    return query.includes("external")
+      ? parametersOf(this.#api, id, this.#signal).catch(() => "")
+      : "";
   }
 
   /** @returns {Form} */
@@ -168,7 +186,7 @@ class QueryPage {
 
   #edited() {
     this.#dropErrors();
-    this.#keep(true);
+    this.#keep();
     this.#setAddress({ document: this.#document.name });
     this.#dropPlan();
     const query = this.#editor.text;
@@ -181,10 +199,10 @@ class QueryPage {
     }, CHECK_AFTER_MILLIS);
   }
 
-  /** @param {boolean} unrun */
-  #keep(unrun) {
+  /** @param {string} [id] under which the form is being sent */
+  #keep(id) {
     clearTimeout(this.#checkTimer);
-    this.#drafts.keep(this.#form, unrun);
+    this.#drafts.keep(this.#form, id);
     this.#label();
   }
 
@@ -233,9 +251,9 @@ class QueryPage {
     const fields = [this.#version, this.#parameters];
     if (this.#runButton.disabled || !fields.every((field) => field.reportValidity())) return;
     this.#shown = this.#form;
-    this.#keep(true);
-    this.#dropErrors();
     const id = newQueryId();
+    this.#keep(id);
+    this.#dropErrors();
     this.#follow(id, {
       document,
       query,
@@ -255,9 +273,7 @@ class QueryPage {
 
   /** @param {Heading} past */
   #reopen(past) {
-    // A position means another node in another version.
-    const version = past.query.includes("has-position") ? String(past.version) : "";
-    this.#follow(past.id, null, this.#load(past, version));
+    this.#follow(past.id, null, this.#load(past, ""));
   }
 
   /** @param {Form} form */
@@ -269,26 +285,34 @@ class QueryPage {
 
   /**
    * @param {Heading} heading
-   * @param {string} version as the user chose it, which may be none
+   * @param {string} chosen the version as the user chose it, which may be none
    */
-  async #load({ id, document, query }, version) {
+  async #load(heading, chosen) {
+    const { id, document, query } = heading;
+    // A position means another node in another version.
+    const version = query.includes("has-position") ? String(heading.version) : chosen;
     const shown = { document, version, query, parameters: "" };
     this.#shown = shown;
-    this.#drafts.makeWayFor(shown);
+    this.#drafts.makeWayFor(shown, id);
     this.#fill(shown);
-    this.#keep(false);
+    this.#recorded(id);
     this.#dropPlan();
-    if (!query.includes("external")) return;
-    // If this fails, so does the request for the answer, which says why.
-    shown.parameters = await parametersOf(this.#api, id, this.#signal).catch(() => "");
+    shown.parameters = await this.#parametersOf(heading);
     if (this.#shown !== shown || this.#parameters.value !== "") return;
     this.#parameters.value = shown.parameters;
-    this.#recorded();
+    this.#recorded(id);
   }
 
-  /** A text is safe from being pushed out of the form only once the history has it. */
-  #recorded() {
-    if (JSON.stringify(this.#shown) === JSON.stringify(this.#form)) this.#keep(false);
+  /**
+   * A text is safe from being pushed out of the form only once the history has it.
+   *
+   * @param {string} id
+   */
+  #recorded(id) {
+    if (JSON.stringify(this.#shown) !== JSON.stringify(this.#form)) return;
+    clearTimeout(this.#checkTimer);
+    this.#drafts.keepRecorded(this.#form, id);
+    this.#label();
   }
 
   /**
@@ -307,7 +331,7 @@ class QueryPage {
     const { version } = this.#form;
     /** @param {Heading} heading */
     const introduce = (heading) => {
-      if (this.#shown) this.#recorded();
+      if (this.#shown) this.#recorded(id);
       else loading = this.#load(heading, version);
     };
     this.#runButton.disabled = this.#analyzeButton.disabled = true;
