@@ -464,9 +464,7 @@ public final class Conversions implements AutoCloseable {
   /** A node of release 0.4.0 knows of no second compaction, so that waits for it. */
   private Optional<RepackedChunks> plan(Placement placement, Aim aim, Bound bound) {
     return stored(placement)
-        .filter(_ ->
-            isFirstCompaction(placement)
-                || peers.view().members().stream().noneMatch(Backlog::isOlder))
+        .filter(_ -> isFirstCompaction(placement) || !Backlog.hasOlderInService(peers.view()))
         .flatMap(old ->
             successors(old)
                 .map(it ->

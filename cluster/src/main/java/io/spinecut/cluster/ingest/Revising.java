@@ -53,7 +53,7 @@ public final class Revising implements AutoCloseable {
       throw OpenUpload.outrun(upload.document(), upload.ifMatch().orElseThrow());
     }
     CatalogView view = services.peers().view();
-    if (!view.isFormat6() || view.members().stream().anyMatch(Backlog::isOlder)) {
+    if (!view.isFormat6() || Backlog.hasOlderInService(view)) {
       throw SpinecutException.unavailable(
           "OLDER_NODES", "updates begin once every node runs this release; see 'spinecut status'");
     }

@@ -27,7 +27,7 @@ record Surveys(
     implements Surveyor {
   @Override
   public boolean isReady() {
-    return services.peers().view().members().stream().noneMatch(Backlog::isOlder);
+    return !Backlog.hasOlderInService(services.peers().view());
   }
 
   @Override

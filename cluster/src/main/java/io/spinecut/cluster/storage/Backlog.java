@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Lineage;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.StoredFormat;
 import java.util.ArrayList;
@@ -104,6 +105,17 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
           "OLDER_NODES",
           things + " begin once every node runs this release; see 'spinecut status'");
     }
+  }
+
+  /**
+   * Whether work could reach a node of an earlier release. It reaches no dead worker, and an
+   * upgraded catalog serves no older coordinator.
+   */
+  public static boolean hasOlderInService(CatalogView view) {
+    return view.members().stream()
+        .filter(it ->
+            it.getRole() == Member.Role.WORKER ? !MemberStates.isDead(it) : !view.isUpgraded())
+        .anyMatch(Backlog::isOlder);
   }
 
   /** Whether it runs any earlier release. */

@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
@@ -24,7 +25,7 @@ class BacklogTest {
   }
 
   @Test
-  void aWorkerOfTheLastReleaseIsOlderButStopsNoAppend() {
+  void aWorkerOfTheLastReleaseIsOlderButStopsNoAppendAndOnceDeadNothing() {
     CatalogState state = new CatalogState(new MemoryStore());
     Catalog catalog = InProcessCatalog.create(() -> 0, 1, state::apply);
     catalog.register(worker(1).toBuilder().setChunkFormat(Backlog.CHUNK_FORMAT).build());
@@ -35,5 +36,10 @@ class BacklogTest {
 
     assertThat(Backlog.of(view).olderNodes()).containsExactly("w2");
     assertThatNoException().isThrownBy(() -> Backlog.requireUpgraded(view, "appends"));
+    assertThat(Backlog.hasOlderInService(view)).isTrue();
+
+    catalog.setMemberState("w2", 2, Member.State.DEAD);
+    view.refresh();
+    assertThat(Backlog.hasOlderInService(view)).isFalse();
   }
 }
