@@ -449,7 +449,7 @@ describe("the console, on a real cluster", () => {
     for (const place of [`${url}/#query`, address]) {
       await tab.page.goto(place);
       await tab.page.reload();
-      await tab.card("History").getByText("erasable").waitFor();
+      await tab.card("History").getByText("No queries yet.").waitFor();
       const values = await tab.page.evaluate(() => [
         ...Object.values(sessionStorage),
         ...Array.from(document.querySelectorAll("textarea, input"), (it) =>
