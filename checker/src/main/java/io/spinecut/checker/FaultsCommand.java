@@ -110,9 +110,7 @@ final class FaultsCommand extends RecordingCommand {
       try (var sources = isolate ? null : new SourceServer(rig.dir().resolve("secrets"));
           Workload workload =
               new Workload(rig.api(), shelf, seed, Duration.ofMillis(restMillis), scale, sources)) {
-        if (from == null || !roll) {
-          workload.erase();
-        }
+        workload.erase();
         if (operate) {
           workload.purgeToo();
         }
