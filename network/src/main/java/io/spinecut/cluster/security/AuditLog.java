@@ -20,6 +20,7 @@ import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +36,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +57,11 @@ public final class AuditLog implements AutoCloseable {
 
   /** The lines that can wait for a slow disk. */
   private static final int BACKLOG_BYTES = 8 << 20;
+
+  /** Room for the three longest expressions of a {@code nest}, so every text that runs is whole. */
+  private static final int MOST_CHARACTERS = 50_000;
+
+  private static final int MOST_ITEMS = 1_000;
 
   /** How long a line that nobody waits for stays unsynced, so that many share a sync. */
   private static final Duration SYNC_DELAY = Duration.ofSeconds(1);
@@ -197,7 +204,7 @@ public final class AuditLog implements AutoCloseable {
   private static byte[] line(Instant now, Map<String, Object> fields) {
     Map<String, Object> event = new LinkedHashMap<>();
     event.put("time", now.toString());
-    event.putAll(fields);
+    fields.forEach((name, value) -> event.put(name, capped(value)));
     try {
       byte[] json = MAPPER.writeValueAsBytes(event);
       byte[] line = Arrays.copyOf(json, json.length + 1);
@@ -206,6 +213,19 @@ public final class AuditLog implements AutoCloseable {
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A refused request can be of megabytes, and a full log stops all changes. */
+  private static Object capped(Object value) {
+    return switch (value) {
+      case String text when text.codePointCount(0, text.length()) > MOST_CHARACTERS ->
+          text.substring(0, text.offsetByCodePoints(0, MOST_CHARACTERS))
+              + "… (%d characters in all)".formatted(text.codePointCount(0, text.length()));
+      case Collection<?> items when items.size() > MOST_ITEMS ->
+          Stream.concat(items.stream().limit(MOST_ITEMS), Stream.of("… (%d in all)".formatted(items.size())))
+              .toList();
+      default -> value;
+    };
   }
 
   /** Gives the writer some work, and waits a while for it. Returns false if the log is closed. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +48,21 @@ class AuditLogTest {
       await(() -> Files.readString(file).contains("bo") || log.failures() > 1);
     }
     assertThat(file).hasContent(whole + "{\"time\":\"1970-01-01T00:00:00Z\",\"user\":\"bo\"}\n");
+  }
+
+  @Test
+  void aLineIsCappedButHasEveryQueryThatCanRun(@TempDir Path dir) throws IOException {
+    String longest = "😀".repeat(3 * 16_384);
+    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH))) {
+      log.record(Map.of("query", "x".repeat(9_000_000)));
+      log.record(Map.of("versions", Collections.nCopies(1_000_000, 7)));
+      log.record(Map.of("query", longest));
+    }
+
+    List<String> lines = Files.readAllLines(dir.resolve("1970-01-01.jsonl"));
+    assertThat(lines.get(0)).hasSizeLessThan(51_000).contains("9000000 characters in all");
+    assertThat(lines.get(1)).hasSizeLessThan(3_000).contains("1000000 in all");
+    assertThat(new ObjectMapper().readTree(lines.get(2)).path("query").asText()).isEqualTo(longest);
   }
 
   @Test
