@@ -4,7 +4,7 @@
 
 **Cause.** The queries' hints were only handed back with the stored version.
 
-**Fix.** Once an update has targets, each name that it selects must occur, or it is refused with `UNKNOWN_NAME` before anything is written. So is a dry run. A `--into` or `nest` that reads its own target is checked in the same way.
+**Fix.** Once an update has targets, each name that it selects must occur, or it is refused with `UNKNOWN_NAME` before anything is written. So is a dry run. An `--into` that reads its own target is checked in the same way.
 
 **Why not refuse on the hint.** That was the first idea, and it misses three cases:
 

@@ -388,7 +388,10 @@ public final class Api implements AutoCloseable {
   private Reply remove(String url, String document, long version, Consumer<Reply> eachTry)
       throws InterruptedException {
     String path = "/v1/documents/" + document + (version == 0 ? "?" : "?version=" + version + "&");
-    return ticketed(url, "DELETE", path, "", eachTry);
+    Reply reply = ticketed(url, "DELETE", path, "", eachTry);
+    return reply.code().equals("SHARED_VERSION")
+        ? ticketed(url, "DELETE", path + "force=true&", "", eachTry)
+        : reply;
   }
 
   /** A removal under {@code /v1} with a condition in place of a ticket. Not recorded. */

@@ -37,9 +37,24 @@ record Deriving(Terminal terminal, ClientSettings settings, boolean json) {
 
   void run(@Nullable String id, Work<JsonObject> work, Function<JsonObject, String> summary)
       throws IOException {
-    JsonObject reply = id != null ? await(id, work) : Ids.underNew(key -> await(key, work));
+    JsonObject reply =
+        id != null ? await(id, work) : Ids.underNew(key -> awaitTellingId(key, work));
     reply.texts("hints").forEach(terminal::hint);
     terminal.println(json ? reply.toString() : summary.apply(reply));
+  }
+
+  /** The work may go on, and an update such as n + 1 would be applied twice under another ID. */
+  private JsonObject awaitTellingId(String id, Work<JsonObject> work) {
+    try {
+      return await(id, work);
+    } catch (ApiException e) {
+      if (e.retryable()) {
+        terminal
+            .err()
+            .println("spinecut: it may yet be stored, so run this again only with --id " + id);
+      }
+      throw e;
+    }
   }
 
   private JsonObject await(String id, Work<JsonObject> work) {

@@ -55,6 +55,9 @@ import org.slf4j.LoggerFactory;
 public final class Derivations implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Derivations.class);
 
+  /** What ends a dry run's upload. By this its repeat is told from one that was called off. */
+  private static final String DRY_RUN_ENDED = "DRY_RUN_ENDED";
+
   private static final int MOST_RUNNING = 8;
   private static final int MOST_OF_ONE_USER = 4;
   private static final int UPDATE_TRIES = 3;
@@ -89,6 +92,10 @@ public final class Derivations implements AutoCloseable {
       return recipe instanceof Updating update ? update.takesTurn() : readsItsTarget();
     }
 
+    boolean isDryRun() {
+      return recipe instanceof Updating update && update.mode() == Updating.Mode.DRY_RUN;
+    }
+
     boolean makesNoVersion() {
       return recipe instanceof Updating update && update.mode() != Updating.Mode.NEW_VERSION;
     }
@@ -117,6 +124,7 @@ public final class Derivations implements AutoCloseable {
   private record Job(
       Name name,
       boolean makesNoVersion,
+      boolean isDryRun,
       Assembly assembly,
       WorkerCrew crew,
       CompletableFuture<Derivation.Outcome> outcome) {}
@@ -172,14 +180,45 @@ public final class Derivations implements AutoCloseable {
 
   /** Starts the work, or joins it, and waits up to {@code wait}. */
   public State submit(Request request, Duration wait) {
-    return submit(request, request.delivery(), wait);
+    try {
+      return submit(request, request.delivery(), wait);
+    } catch (SpinecutException e) {
+      if (!request.isDryRun() || !e.code().equals(DRY_RUN_ENDED)) {
+        throw e;
+      }
+      return submit(
+          request, request.delivery().naming(repeatedDryRun(request).assembly.id()), wait);
+    }
+  }
+
+  /** Only the coordinator that has counted keeps the counts, so another does the work again. */
+  private Job repeatedDryRun(Request request) {
+    Name name = name(request, request.key());
+    Job job = find(name, Optional.empty());
+    if (job == null) {
+      requireRoom(request.user());
+      Assembly keyless =
+          uploads.assemble(
+              request.user(),
+              request.document(),
+              "",
+              request.ifMatch(),
+              name.recipe,
+              request.delivery().namingNone());
+      job = start(name, request, keyless);
+      polled.put(name, job);
+    }
+    return job;
+  }
+
+  private static Name name(Request request, String key) {
+    return new Name(request.user(), request.document(), key, request.ifMatch(), recipe(request));
   }
 
   private State submit(Request request, Delivery delivery, Duration wait) {
     boolean hasKey = !request.key().isEmpty();
     String key = hasKey ? request.key() : " " + UUID.randomUUID();
-    Name name =
-        new Name(request.user(), request.document(), key, request.ifMatch(), recipe(request));
+    Name name = name(request, key);
     Job job = find(name, delivery.upload());
     if (job == null) {
       if (delivery.upload().isEmpty()) {
@@ -269,6 +308,7 @@ public final class Derivations implements AutoCloseable {
         new Job(
             name,
             request.makesNoVersion(),
+            request.isDryRun(),
             assembly,
             new WorkerCrew(assembly, results, channels, request.user()),
             new CompletableFuture<>());
@@ -336,7 +376,7 @@ public final class Derivations implements AutoCloseable {
         (read, query, page) ->
             queries.answerUnrecorded(request.user(), read, query, page, job.assembly::isStopped);
     return switch (request.recipe()) {
-      case Derivation derivation -> derive(derivation, job, versions, runner);
+      case Derivation derivation -> derive(request, derivation, job, versions, runner);
       case Updating update -> {
         Runnable letGo = uploads.exports().keepHeld(versions.all());
         try {
@@ -349,12 +389,21 @@ public final class Derivations implements AutoCloseable {
   }
 
   private Derivation.Outcome derive(
-      Derivation derivation, Job job, QueryVersions versions, StoredSource.Runner runner) {
+      Request request,
+      Derivation derivation,
+      Job job,
+      QueryVersions versions,
+      StoredSource.Runner runner) {
     job.assembly.follow(versions.all());
     CsvColumns durations = job.assembly.durationsOf(versions.all());
     Derivation.Outcome outcome;
     try (var source = new StoredSource(versions, uploads.exports(), job.crew, runner)) {
       outcome = derivation.draft(source, job.crew);
+      // A nest keeps rows whose parent is missing, and refuses those without an id.
+      if (derivation instanceof Listing && request.readsItsTarget()) {
+        MisspeltNames.requireNone(
+            derivation.queries(), versions, job.assembly.manifestOf(versions.own()), runner);
+      }
     }
     job.crew.begin("sealing");
     job.assembly.commit(
@@ -367,7 +416,12 @@ public final class Derivations implements AutoCloseable {
     try {
       Derivation.Outcome outcome = job.outcome.get(nanos, TimeUnit.NANOSECONDS);
       if (job.makesNoVersion) {
-        job.assembly.abort();
+        if (job.isDryRun) {
+          job.assembly.refuse(
+              Refusals.conflict(DRY_RUN_ENDED, "This ID was used for a dry run, which has ended."));
+        } else {
+          job.assembly.abort();
+        }
         return new Counted(outcome.origin().build(), outcome.hints());
       }
       ended.asMap().remove(job.assembly.id(), job);

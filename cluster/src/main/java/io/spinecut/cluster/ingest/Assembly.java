@@ -291,6 +291,15 @@ public final class Assembly {
     upload.abort();
   }
 
+  /** The same, and requests that name it get this error. */
+  public void refuse(SpinecutException reason) {
+    upload.refuse(reason);
+  }
+
+  public Manifest manifestOf(Version source) {
+    return manifests.load(source);
+  }
+
   /** The columns that are known to hold seconds in each of some versions that has their name. */
   public CsvColumns durationsOf(List<Version> sources) {
     List<Manifest> all = sources.stream().map(manifests::load).toList();

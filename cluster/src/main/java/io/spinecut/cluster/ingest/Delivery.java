@@ -75,7 +75,7 @@ public final class Delivery {
     return new Delivery(Optional.of(id), mayBeLate, hasLeft, stores, tokenId);
   }
 
-  Delivery namingNone() {
+  public Delivery namingNone() {
     return new Delivery(Optional.empty(), mayBeLate, hasLeft, stores, tokenId);
   }
 

@@ -533,7 +533,10 @@ public final class Uploads {
             .named(catalog, user, document)
             .orElseGet(() -> beginInCatalog(request, source, KEYLESS_LEASE));
     if (!new OpenUpload(catalog, record).recipe().equals(recipe)) {
-      throw usedOtherwise(record, "with another source or query");
+      // A purge blanks the recipe of a version that it removes, and this throws for such a one.
+      throw usedOtherwise(
+          record.hasVersion() ? show(user, record.getId()) : record,
+          "with another source or query");
     }
     if (!record.hasVersion()) {
       if (ifMatch.isPresent() && !ifMatch.equals(condition(record))) {

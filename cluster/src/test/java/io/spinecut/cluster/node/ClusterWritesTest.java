@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -77,6 +78,40 @@ class ClusterWritesTest {
     storeOrders();
     JsonNode made = admin.post("/v1/documents/orders/update", Map.of("query", update)).expect(201);
     assertThat(made.path("deleted").asInt()).isEqualTo(deleted);
+  }
+
+  @Test
+  void norDoesAQueryWithOneReplaceItsOwnSource() {
+    storeOrders();
+    var rewrite = Map.of("document", "orders", "query", "/json/_[stauts = 'active']");
+    assertThat(admin.post("/v1/documents/orders/from-query", rewrite).refusal(400))
+        .isEqualTo("UNKNOWN_NAME");
+    admin.post("/v1/documents/none-of-them/from-query", rewrite).expect(201);
+  }
+
+  @Test
+  void aDryRunIsRepeatedOnAnyCoordinatorAndLeavesItsKeyFree() {
+    storeOrders();
+    String path = "/v1/documents/orders/update";
+    String dry = "{\"query\":\"delete nodes /json/_[qty = 5]\",\"dryRun\":true}";
+    String upload =
+        admin
+            .send("POST", path + "/begin", dry, "Idempotency-Key", "dry")
+            .expect(200)
+            .path("upload")
+            .asText();
+    String[] named = {"Idempotency-Key", "dry", "Spinecut-Upload", upload};
+    for (String coordinator : List.of("c1", "q1")) {
+      for (String[] headers : List.of(named, Arrays.copyOf(named, 2))) {
+        ApiUser user = cluster.admin(coordinator);
+        await(() -> user.send("POST", path + "?wait=0", dry, headers).status() != 202);
+        JsonNode counts = user.send("POST", path + "?wait=60000", dry, headers).expect(200);
+        assertThat(counts.path("deleted").asInt()).isOne();
+      }
+    }
+    admin
+        .send("POST", path + "/begin", dry.replace("true", "false"), "Idempotency-Key", "dry")
+        .expect(200);
   }
 
   /** The document wide has more names than a census lists. */
