@@ -179,7 +179,7 @@ class ClusterRecoveryTest {
       cluster.stop("w1");
       Files.createDirectory(dir.resolve("w1/data/holdings/" + older + "-0-0"));
       cluster.start("w1", Map.of());
-      cluster.awaitWorkers();
+      TestCluster.await(() -> TestCluster.state(fresh, "w1").equals("up"));
       ApiUser.Reply reply = purge(fresh);
       assertThat(reply.refusal(409)).isEqualTo("PURGE_INCOMPLETE");
       assertThat(reply.body()).contains("may be of any document", "holdings/" + older + "-*");
