@@ -9,6 +9,9 @@ name(//p:n), local-name(//p:n), name(//@p:v), name(()) (: => p:n; n; p:v;  :)
 //*[name() = 'p:n'] (: => p:n#21 :)
 //i/has-children() (: => true; false; true :)
 
+(: Only lowering shows that this needs a row for each attribute :)
+for $n in //* where $n/(*) order by $n/string(count(*)) group by $g := $n/name() return string-length(string-join(($n/../@v, $n/*)/(.., 'x')[1], '/')) > 0 (: => true; true; true :)
+
 (: String values span nodes :)
 string(//t) (: => one two  three :)
 normalize-space(//t) (: => one two three :)

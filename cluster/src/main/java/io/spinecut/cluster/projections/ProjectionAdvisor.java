@@ -126,7 +126,7 @@ public final class ProjectionAdvisor {
 
   private void addFor(UnservedQuery run) {
     List<Definition> wanted =
-        run.query().wantedProjections().stream()
+        ProjectionChooser.wantedBy(run.query()).stream()
             .filter(it -> KeyLiterals.areHarmless(it, run.query()))
             .toList();
     if (wanted.isEmpty()) {

@@ -134,11 +134,21 @@ public final class ProjectionChooser {
             : "none of those built (%s) has its key and all that it reads"
                 .formatted(String.join(", ", built));
     return "no projection: "
-        + query.wantedProjections().stream()
+        + wantedBy(query).stream()
             .findFirst()
             .map(
                 it -> "%s. It wants one of %s by %s".formatted(reason, it.rowsText(), it.keyText()))
             .orElse(reason + ", and a query of this form asks for none");
+  }
+
+  /** The projections that would serve a query. It needs none, whatever goes wrong here. */
+  public static List<Definition> wantedBy(Query query) {
+    try {
+      return query.wantedProjections();
+    } catch (RuntimeException | StackOverflowError e) {
+      LOG.warn("no projection could be sought for a query: {}", e.getClass().getName());
+      return List.of();
+    }
   }
 
   List<ProjectionEntry> known(Version version) {

@@ -6,6 +6,7 @@ import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.queries.ProjectionChooser.Choice;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Query;
+import io.spinecut.query.logical.Walks;
 import io.spinecut.query.model.Page;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.error.SpinecutException;
@@ -54,7 +55,11 @@ final class ProjectionReader {
     this.opener = opener;
     this.isStopped = isStopped;
     known = chooser == null ? List.of() : chooser.known(version);
-    match = chooser == null ? null : chooser.match(known, query, version, layout).orElse(null);
+    match =
+        chooser == null
+            ? null
+            : Walks.until(isStopped, () -> chooser.match(known, query, version, layout))
+                .orElse(null);
     if (chooser != null && match != null && chooser.isBest(match, query, version)) {
       choice = match;
     }

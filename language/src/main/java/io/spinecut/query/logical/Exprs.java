@@ -14,6 +14,7 @@ public final class Exprs {
 
   /** The expressions directly inside one, in the order written. */
   public static List<Expr> operands(Expr expr) {
+    Walks.step();
     return switch (expr) {
       case Expr.NumberLiteral _, Expr.StringLiteral _, Expr.Variable _ -> List.of();
       case Expr.ContextItem _, Expr.LongList _, Expr.Parameter _ -> List.of();
@@ -42,6 +43,7 @@ public final class Exprs {
 
   /** The same expression, with each of its operands replaced in the order written. */
   public static Expr map(Expr expr, UnaryOperator<Expr> change) {
+    Walks.step();
     int at = expr.position();
     return switch (expr) {
       case Expr.NumberLiteral _, Expr.StringLiteral _, Expr.Variable _ -> expr;

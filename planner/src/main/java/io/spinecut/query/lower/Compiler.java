@@ -118,8 +118,7 @@ public final class Compiler {
     Output.Result result =
         Results.of(context, new Translator(plan).translate(context, plan.body()), form);
     if (compilation.lacksRows()) {
-      throw new IllegalStateException(
-          "the query's types didn't show that it needs the expanded view");
+      compilation.restartInExpandedView();
     }
     Output output =
         new Output(

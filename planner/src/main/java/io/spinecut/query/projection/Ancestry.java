@@ -160,7 +160,7 @@ public final class Ancestry {
     List<Expr> filters = new ArrayList<>();
     for (int step = 1; step <= at; step++) {
       List<Expr> written = predicates(steps.get(step));
-      if (!written.stream().allMatch(Coverage::isCondition)) {
+      if (!written.stream().allMatch(Forms::isCondition)) {
         return null;
       }
       List<Expr> up = back(bare, at, step);
@@ -221,7 +221,7 @@ public final class Ancestry {
                 .anyMatch(it -> it instanceof Expr.Step step && "_".equals(step.test().name()));
     if (!canCarry(start)
         || goesOnFromItems
-        || !tests.stream().allMatch(Coverage::isCondition)
+        || !tests.stream().allMatch(Forms::isCondition)
         || (Paths.descends(start) && !(isTested && bare == steps.size()))) {
       return path;
     }

@@ -4,6 +4,11 @@ import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.lower.function.Library;
+import io.spinecut.query.lower.function.Traits;
+import io.spinecut.query.lower.function.Traits.Flag;
+import io.spinecut.query.lower.function.Traits.Gives;
+import io.spinecut.query.lower.function.Traits.Takes;
 import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.tree.NodeKind;
 import java.util.Collections;
@@ -19,41 +24,10 @@ import org.jspecify.annotations.Nullable;
  * Decides whether an expression gives the same on copies of rows as on the rows. It may go down
  * into their columns, or along a stored {@link Reach}, and use the values there. It may not
  * otherwise leave a row, show a node, or depend on the order of nodes from several rows, which
- * differs if rows lie inside one another. Whatever isn't listed here is not covered.
+ * differs if rows lie inside one another. Whatever isn't listed here, or has no {@link Traits}, is
+ * not covered.
  */
 final class Coverage {
-  /** Of single values. More than one is an error, so no order shows. */
-  private static final Set<String> OF_VALUES =
-      words(
-          """
-          true false number abs floor ceiling round round-half-to-even math:sqrt math:log math:log10
-          math:exp math:pow hash string string-length concat contains starts-with ends-with
-          substring substring-before substring-after normalize-space upper-case lower-case translate
-          matches replace year-from-date month-from-date day-from-date year-from-dateTime
-          month-from-dateTime day-from-dateTime hours-from-dateTime minutes-from-dateTime
-          seconds-from-dateTime day-of-week format-date format-dateTime to-unix-time from-unix-time
-          parse-ietf-date xs:string xs:boolean xs:decimal xs:double xs:float xs:integer xs:long
-          xs:int xs:date xs:dateTime json-type edit-distance xs:dayTimeDuration xs:yearMonthDuration
-          adjust-date-to-timezone adjust-dateTime-to-timezone timezone-from-date
-          timezone-from-dateTime years-from-duration months-from-duration days-from-duration
-          hours-from-duration minutes-from-duration seconds-from-duration\
-          """);
-
-  private static final Set<String> AGGREGATES =
-      words("sum avg min max median quantile variance stddev variance-pop stddev-pop");
-  private static final Set<String> OF_SEQUENCES =
-      words("data distinct-values tokenize string-join head tail reverse sort subsequence");
-
-  private static final Set<String> OF_SETS = words("min max exists empty");
-
-  /** Equal instants can be written in different zones, and the first of them is shown. */
-  private static final Set<String> TIMES =
-      words(
-          "xs:date xs:dateTime parse-ietf-date adjust-date-to-timezone adjust-dateTime-to-timezone");
-
-  private static final Set<String> CONDITIONS =
-      words("not boolean exists empty true false contains starts-with ends-with matches");
-
   /** What an expression's items are. */
   enum Items {
     DOCUMENT,
@@ -162,7 +136,7 @@ final class Coverage {
   private final Reader reader;
   private final Set<Column> used = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** The variables that may have one of the {@link #TIMES}. */
+  /** The variables that {@linkplain #mayBeTime may have a time}. */
   private final Set<String> times = new HashSet<>();
 
   private final Set<String> lets = new HashSet<>();
@@ -188,10 +162,6 @@ final class Coverage {
   /** Notes that some rows have a key, and so are no scalars. */
   void noteKeyed(Shape rows) {
     withMembers.add(rows);
-  }
-
-  static Set<String> words(String text) {
-    return Set.of(text.split("\\s"));
   }
 
   /**
@@ -266,19 +236,9 @@ final class Coverage {
   }
 
   private boolean isCalendarWork(Expr expr) {
-    return expr instanceof Expr.Call(_, String name, List<Expr> arguments)
-        ? name.matches("adjust-.*|.*timezone.*|xs:.*Duration")
-            || (name.startsWith("format-date") && arguments.size() > 2)
-        : expr instanceof Expr.Arithmetic && mayBeTime(expr);
-  }
-
-  /** Whether it is written so that, as a predicate, it neither is nor uses a position. */
-  static boolean isCondition(Expr test) {
-    return !Exprs.usesPosition(test)
-        && (Exprs.isCondition(test)
-            || test instanceof Expr.Quantified
-            || test instanceof Expr.Path(_, _, Expr.Step _)
-            || (test instanceof Expr.Call call && CONDITIONS.contains(call.name())));
+    return Forms.calls(expr, Flag.CALENDAR)
+        || (Forms.calls(expr, Flag.TAKES_PLACE) && Exprs.operands(expr).size() > 2)
+        || (expr instanceof Expr.Arithmetic && mayBeTime(expr));
   }
 
   static void require(boolean isCovered) {
@@ -334,7 +294,7 @@ final class Coverage {
       return copies;
     }
     if ((expr instanceof Expr.Comparison test && test.general())
-        || (expr instanceof Expr.Call call && OF_SETS.contains(call.name()))) {
+        || Forms.calls(expr, Flag.IGNORES_REPEATS)) {
       asSets.addAll(Exprs.operands(expr));
     }
     return switch (expr) {
@@ -355,7 +315,7 @@ final class Coverage {
       case Expr.SimpleMap(_, Expr left, Expr right) -> onward(of(left, scope), right, scope);
       case Expr.Filter(_, Expr base, Expr predicate) -> {
         Shape items = of(base, scope);
-        require(items.isInOrder || isCondition(predicate));
+        require(items.isInOrder || Forms.isCondition(predicate));
         condition(predicate, scope.at(items));
         yield items;
       }
@@ -393,7 +353,7 @@ final class Coverage {
   /** Whether it is a total that is the same wherever it stands, and so is computed once. */
   private static boolean isOfWholeDocument(Expr expr) {
     return expr instanceof Expr.Call(_, String name, List<Expr> arguments)
-        && (name.equals("count") || AGGREGATES.contains(name))
+        && (name.equals("count") || Forms.calls(expr, it -> it.takes() == Takes.BAG))
         && arguments.size() == 1
         && Relations.startsAtRoot(arguments.getFirst())
         && Exprs.variables(expr).isEmpty();
@@ -458,9 +418,10 @@ final class Coverage {
         switch (scope.item.items) {
           case ROWS, PARTS -> column(step, scope.item.columns, place);
           case COPIES, SHARED -> {
+            // The copy of a JSON item has another name than the item.
             require(
-                Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT, Axis.DESCENDANT_OR_SELF)
-                    .contains(step.axis()));
+                Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT).contains(step.axis())
+                    || (step.axis() == Axis.DESCENDANT_OR_SELF && step.test().name() == null));
             yield new Shape(scope.item.items, List.of(), place);
           }
           case DOCUMENT, VALUES -> throw new NotCovered();
@@ -537,38 +498,41 @@ final class Coverage {
   }
 
   private Shape call(Expr.Call call, Scope scope) {
-    String name = call.name();
+    if (!(Library.traitsOf(call.name()) instanceof Traits traits)) {
+      throw new NotCovered();
+    }
     List<Expr> arguments = call.arguments();
-    switch (name) {
-      case "true", "false" -> {}
-      case "position", "last" -> require(scope.item.items != Items.DOCUMENT);
-      case "not", "boolean" -> arguments.forEach(it -> condition(it, scope));
-      case "count", "exists", "empty" -> arguments.forEach(it -> counted(it, scope));
-      case String _ when AGGREGATES.contains(name) -> {
+    switch (traits.takes()) {
+      case NOTHING -> {}
+      case POSITION -> require(scope.item.items != Items.DOCUMENT);
+      case TRUTH -> arguments.forEach(it -> condition(it, scope));
+      case SIZE -> arguments.forEach(it -> counted(it, scope));
+      case BAG -> {
         for (Expr it : arguments) {
-          require(values(it, scope).isInOrder || !name.matches("min|max") || !mayBeTime(it));
+          require(values(it, scope).isInOrder || traits.gives() != Gives.VALUES || !mayBeTime(it));
         }
       }
-      case String _ when OF_VALUES.contains(name) -> {
+      case VALUES -> {
         List<Expr> read =
             arguments.isEmpty() ? List.of(new Expr.ContextItem(call.position())) : arguments;
         read.forEach(it -> values(it, scope));
       }
-      case String _ when OF_SEQUENCES.contains(name) && !arguments.isEmpty() -> {
+      case EACH, LIST -> {
+        require(!arguments.isEmpty());
         Shape first = whole(of(arguments.getFirst(), scope));
-        boolean givesValues = name.matches("data|distinct-values|tokenize|string-join");
-        require(first.isInOrder || name.equals("data"));
+        require(first.isInOrder || traits.takes() == Takes.EACH);
         arguments.stream().skip(1).forEach(it -> values(it, scope));
-        return givesValues ? Shape.VALUES.from(first) : first;
+        return traits.gives() == Gives.ITEMS ? first : Shape.VALUES.from(first);
       }
-      default -> throw new NotCovered();
     }
     return Shape.VALUES;
   }
 
+  /** Equal instants can be written in different zones, and the first of them is shown. */
   boolean mayBeTime(Expr expr) {
     return switch (expr) {
-      case Expr.Call call when OF_VALUES.contains(call.name()) -> TIMES.contains(call.name());
+      case Expr.Call _ when Forms.calls(expr, it -> it.takes() == Takes.VALUES) ->
+          Forms.calls(expr, it -> it.gives() == Gives.TIME);
       case Expr.Variable variable -> times.contains(variable.name());
       case Expr.Step _, Expr.Comparison _ -> false;
       default -> Exprs.operands(expr).stream().anyMatch(this::mayBeTime);

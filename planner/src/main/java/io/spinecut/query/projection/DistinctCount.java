@@ -77,7 +77,7 @@ record DistinctCount(Expr call, boolean hasConditions, List<Way> ways) {
     boolean hasPosition = false;
     Expr base = start;
     for (; base instanceof Expr.Filter filter; base = filter.base()) {
-      hasPosition |= !Coverage.isCondition(filter.predicate());
+      hasPosition |= !Forms.isCondition(filter.predicate());
     }
     return hasPosition && base instanceof Expr.ContextItem;
   }
@@ -104,7 +104,7 @@ record DistinctCount(Expr call, boolean hasConditions, List<Way> ways) {
             : values;
     List<Expr> steps = Paths.steps(path);
     Expr start = steps.getFirst();
-    while (start instanceof Expr.Filter(_, Expr base, Expr test) && Coverage.isCondition(test)) {
+    while (start instanceof Expr.Filter(_, Expr base, Expr test) && Forms.isCondition(test)) {
       start = base;
     }
     return start instanceof Expr.Variable(_, String name)
@@ -178,7 +178,7 @@ record DistinctCount(Expr call, boolean hasConditions, List<Way> ways) {
             down.isEmpty()
                 ? test
                 : Paths.startingAt(Reach.back(bare.subList(0, at + 1), down), test);
-        if (filter == null || !Coverage.isCondition(test)) {
+        if (filter == null || !Forms.isCondition(test)) {
           return null;
         }
         filters.addAll(Relations.conjuncts(Paths.normalized(filter)));

@@ -191,7 +191,7 @@ final class Groups {
     clauses.addAll(counts);
     new TreeMap<>(aggregate.values())
         .forEach((name, value) -> {
-          if (Relations.cannotFail(value)) {
+          if (Forms.isPlainPath(value)) {
             clauses.add(new Clause.Let(at, name, Paths.from(rows, Paths.steps(value))));
           } else {
             // A group by evaluates it, even where nothing uses it.

@@ -84,8 +84,8 @@ final class Inlining {
       case Expr.Call(_, String name, List<Expr> cast) when name.equals("xs:string") ->
           cast.getFirst() instanceof Expr.StringLiteral;
       case Expr.Variable(_, String name) -> !program.contains(it -> lets(it, name));
-      case Expr.Path(_, Expr left, Expr right) -> cannotFail(left) && Relations.cannotFail(right);
-      default -> Relations.cannotFail(argument);
+      case Expr.Path(_, Expr left, Expr right) -> cannotFail(left) && Forms.isPlainPath(right);
+      default -> Forms.isPlainPath(argument);
     };
   }
 
@@ -109,7 +109,7 @@ final class Inlining {
     int uses = count(rest, it -> isVariable(it, name));
     if (uses == 0
         || uses > MOST_CALLS
-        || count(path, _ -> true) > MOST_NODES_IN_PATH
+        || size(path) > MOST_NODES_IN_PATH
         || boundIn(rest).contains(name)
         || !survivesGrouping(name, path, uses, clauses)) {
       return flwor;
@@ -154,6 +154,10 @@ final class Inlining {
 
   private static boolean isVariable(Expr expr, String name) {
     return expr instanceof Expr.Variable variable && variable.name().equals(name);
+  }
+
+  static int size(Expr expr) {
+    return count(expr, _ -> true);
   }
 
   private static int count(Expr expr, Predicate<Expr> test) {

@@ -263,7 +263,7 @@ final class JoinLoops {
           if (Collections.disjoint(Exprs.variables(value), inner)) {
             before.add(clause);
             lets = after(clause, lets);
-          } else if (ofRow(value, own) instanceof Expr path && Relations.cannotFail(path)) {
+          } else if (ofRow(value, own) instanceof Expr path && Forms.isPlainPath(path)) {
             own.put(name, path);
             inner.add(name);
             passed.add(clause);

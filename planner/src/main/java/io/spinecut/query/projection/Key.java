@@ -2,10 +2,13 @@ package io.spinecut.query.projection;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.lower.function.Traits.Flag;
+import io.spinecut.query.lower.function.Traits.Gives;
+import io.spinecut.tree.NodeKind;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One value of a row that a projection sorts by. */
@@ -18,21 +21,6 @@ public final class Key {
 
   /** The name of the column in which a group has its word. */
   public static final String WORD_COLUMN = "spinecut.word";
-
-  private static final Set<String> STRING_FUNCTIONS =
-      Coverage.words(
-          """
-          string concat substring substring-before substring-after normalize-space upper-case
-          lower-case translate replace xs:string format-date format-dateTime\
-          """);
-  private static final Set<String> NUMBER_FUNCTIONS =
-      Coverage.words(
-          """
-          string-length number abs floor ceiling round hash count xs:integer xs:decimal xs:int
-          xs:long year-from-date month-from-date day-from-date year-from-dateTime
-          month-from-dateTime day-from-dateTime hours-from-dateTime minutes-from-dateTime
-          day-of-week to-unix-time\
-          """);
 
   /** What its values are. Computed ones sort as they group, since none has a time zone. */
   public enum Kind {
@@ -58,8 +46,8 @@ public final class Key {
     kind =
         switch (Paths.steps(expr).getLast()) {
           case Expr.Step _, Expr.ContextItem _ -> Kind.NODE;
-          case Expr.Call call when STRING_FUNCTIONS.contains(call.name()) -> Kind.STRING;
-          case Expr.Call call when NUMBER_FUNCTIONS.contains(call.name()) -> Kind.NUMBER;
+          case Expr.Call call when makes(call, Gives.STRING) -> Kind.STRING;
+          case Expr.Call call when makes(call, Gives.NUMBER) -> Kind.NUMBER;
           case Expr.Call call
               when wordsIn(call) instanceof Expr words && expr.equals(call) && givesWords(words) ->
               Kind.WORD;
@@ -68,6 +56,17 @@ public final class Key {
               throw Definition.refusal(
                   "the key is a path from a row, or a string or a number that is made from one");
         };
+  }
+
+  private static boolean makes(Expr expr, Gives values) {
+    return Forms.calls(expr, it -> it.has(Flag.KEY) && it.gives() == values);
+  }
+
+  /** Whether its nodes in JSON may be texts, which have the JSON type of their element. */
+  public boolean mayBeText() {
+    return !(expr instanceof Expr.ContextItem
+        || (Paths.steps(expr).getLast() instanceof Expr.Step step
+            && step.test().kind() == NodeKind.ELEMENT));
   }
 
   private static @Nullable Expr wordsIn(Expr expr) {
@@ -83,7 +82,7 @@ public final class Key {
       case Expr.Path path -> givesWords(path.right());
       case Expr.Filter filter -> givesWords(filter.base());
       case Expr.SimpleMap(_, Expr words, Expr.Call call) ->
-          STRING_FUNCTIONS.contains(call.name()) && givesWords(words);
+          makes(call, Gives.STRING) && givesWords(words);
       default -> false;
     };
   }
@@ -123,7 +122,8 @@ public final class Key {
           case Expr.Comparison test ->
               !operands.stream().allMatch(Key::isComputed)
                   && operands.stream().noneMatch(it -> isNumber(it) || isWordIn(test, it));
-          case Expr.Call call -> call.name().matches("min|max|sort|distinct-values");
+          case Expr.Call call -> Forms.calls(call, Flag.JUDGES_STRINGS);
+          case Expr.Flwor flwor -> flwor.clauses().stream().anyMatch(Clause::takesAllTuples);
           default -> false;
         };
     return judges || operands.stream().anyMatch(Key::judgesStrings);
@@ -133,12 +133,11 @@ public final class Key {
     return expr instanceof Expr.NumberLiteral
         || expr instanceof Expr.Arithmetic
         || expr instanceof Expr.Negation
-        || (expr instanceof Expr.Call call && NUMBER_FUNCTIONS.contains(call.name()));
+        || makes(expr, Gives.NUMBER);
   }
 
   private static boolean isComputed(Expr expr) {
-    return expr instanceof Expr.StringLiteral
-        || (expr instanceof Expr.Call call && STRING_FUNCTIONS.contains(call.name()));
+    return expr instanceof Expr.StringLiteral || makes(expr, Gives.STRING);
   }
 
   /** Whether an equality's operand is a literal that can be no number or date. */

@@ -68,7 +68,8 @@ final class NestedLoops {
         case Clause.Let let
             when !values.containsKey(let.variable())
                 && Paths.fromRow(let.value(), values) instanceof Expr value
-                && cannotFail(value) -> {
+                && Forms.cannotFail(value) -> {
+          // It then misses the owners that have no rows.
           values.put(let.variable(), value);
           lets.add(let);
         }
@@ -93,12 +94,6 @@ final class NestedLoops {
       }
     }
     return null;
-  }
-
-  /** A {@code let} that is bound after the second loop misses the owners that have no rows. */
-  private static boolean cannotFail(Expr value) {
-    return Relations.cannotFail(
-        Relations.onlyArgument(value, "count") instanceof Expr counted ? counted : value);
   }
 
   private static boolean mentions(Clause clause, String variable) {

@@ -43,7 +43,8 @@ final class Paths {
     if (steps.size() == 1 && steps.getFirst() instanceof Expr.ContextItem) {
       return start;
     }
-    return joined(start instanceof Expr.ContextItem ? steps : both(List.of(start), steps));
+    boolean isImplied = start instanceof Expr.ContextItem && Forms.isSameAsStep(steps.getFirst());
+    return joined(isImplied ? steps : both(List.of(start), steps));
   }
 
   static <T> List<T> both(List<? extends T> first, List<? extends T> second) {
@@ -112,10 +113,9 @@ final class Paths {
     return PlanWriter.key(one).equals(PlanWriter.key(other));
   }
 
-  /** Without any leading {@code ./}. */
+  /** Without any {@code ./} that changes nothing. */
   static Expr normalized(Expr expr) {
-    return expr instanceof Expr.Path(_, Expr.ContextItem _, Expr right)
-            && !Exprs.usesPosition(right)
+    return expr instanceof Expr.Path(_, Expr.ContextItem _, Expr right) && Forms.isSameAsStep(right)
         ? normalized(right)
         : Exprs.map(expr, Paths::normalized);
   }

@@ -6,6 +6,7 @@ import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Lazier;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.logical.Walks;
 import io.spinecut.query.projection.Coverage.Scope;
 import io.spinecut.query.projection.Coverage.Shape;
 import io.spinecut.query.projection.Projection.Part;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * condition still meets exactly the rows that it meets in the query.
  */
 public final class ProjectionRewrite {
+  /** The rules walk a query again and again. Everyday ones take under a tenth of this. */
+  private static final long MOST_STEPS_A_NODE = 1_000;
+
   private final Routes routes;
   private final Coverage coverage;
 
@@ -46,6 +50,9 @@ public final class ProjectionRewrite {
    * Conditions on a group that always hold, and evaluate a join's filters on unmatched rows too.
    */
   private final List<Expr> guards = new ArrayList<>();
+
+  /** Those on the path to the groups. A total inside a guard finds its groups without any. */
+  private List<Expr> rewrittenGuards = List.of();
 
   private final IdentityHashMap<Side, ColumnUses> uses = new IdentityHashMap<>();
 
@@ -74,7 +81,20 @@ public final class ProjectionRewrite {
   record Rewritten(Program query, List<Side> narrowed) {}
 
   static Optional<Rewritten> of(Program query, Projection projection) {
-    return bodiesOf(query).stream().flatMap(it -> of(it, projection).stream()).findFirst();
+    return bounded(
+            query,
+            () -> bodiesOf(query).stream().flatMap(it -> of(it, projection).stream()).findFirst())
+        .flatMap(it -> it);
+  }
+
+  /** Empty if the rules don't know all of a query, or take more than linear time in its size. */
+  static <T> Optional<T> bounded(Program query, Supplier<T> rules) {
+    long nodes =
+        Inlining.size(query.body())
+            + query.functions().stream().mapToLong(it -> Inlining.size(it.body())).sum();
+    return Forms.areKnown(query)
+        ? Walks.within(MOST_STEPS_A_NODE * nodes, rules)
+        : Optional.empty();
   }
 
   /** The ways to read a query, which mean the same. */
@@ -126,6 +146,7 @@ public final class ProjectionRewrite {
     if (!rewrite.usesKey) {
       return Optional.empty();
     }
+    rewrite.rewrittenGuards = rewrite.guards.stream().map(rewrite::replaced).toList();
     List<Side> narrowed =
         projection.parts().stream()
             .map(it -> it.side().naming(rewrite.usesOf(it).paths()))
@@ -240,7 +261,7 @@ public final class ProjectionRewrite {
 
   /** The path from the document to all groups. It is complete only once the query has been read. */
   Expr groups() {
-    return routes.groups(guards);
+    return routes.groups(rewrittenGuards);
   }
 
   /** The steps from the document to what each group has of a side. */

@@ -44,7 +44,7 @@ public record Reach(String path) {
     List<Expr> positions = last.predicates().stream().takeWhile(Reach::isEnd).toList();
     List<Expr> conditions = last.predicates().subList(positions.size(), last.predicates().size());
     List<Expr> stored = Paths.filtered(Paths.unfiltered(steps), positions);
-    if (!conditions.stream().allMatch(Coverage::isCondition)
+    if (!conditions.stream().allMatch(Forms::isCondition)
         || UP.contains(last.axis())
         || last.test().name() == null
         || mayRepeatAttribute(stored)

@@ -1,6 +1,5 @@
 package io.spinecut.query.projection;
 
-import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
@@ -29,7 +28,7 @@ final class Relations {
 
   /** It moves the condition of {@code (a/b)[c]} to the step. */
   static List<Expr> steps(Expr expr) {
-    if (expr instanceof Expr.Filter(_, Expr base, Expr test) && Coverage.isCondition(test)) {
+    if (expr instanceof Expr.Filter(_, Expr base, Expr test) && Forms.isCondition(test)) {
       List<Expr> steps = steps(base);
       return steps.getLast() instanceof Expr.Step
           ? Paths.filtered(steps, List.of(test))
@@ -46,7 +45,7 @@ final class Relations {
 
   private static @Nullable Scan scan(List<Expr> steps) {
     if (!(steps.getFirst() instanceof Expr.Root && steps.getLast() instanceof Expr.Step last)
-        || !last.predicates().stream().allMatch(Coverage::isCondition)
+        || !last.predicates().stream().allMatch(Forms::isCondition)
         || !steps.subList(1, steps.size() - 1).stream().allMatch(Expr.Step.class::isInstance)) {
       return null;
     }
@@ -67,7 +66,7 @@ final class Relations {
   static List<Expr> conjuncts(Expr test) {
     return test instanceof Expr.And(_, Expr left, Expr right)
         ? Paths.both(conjuncts(left), conjuncts(right))
-        : List.of(Coverage.isCondition(test) ? test : Paths.call("boolean", test));
+        : List.of(Forms.isCondition(test) ? test : Paths.call("boolean", test));
   }
 
   /** Every way to read a path as the keys of some rows, from the shortest path of rows on. */
@@ -98,7 +97,7 @@ final class Relations {
     Expr key = Paths.joined(Paths.unfiltered(onward));
     List<Expr> filters = new ArrayList<>(List.of(Paths.call("exists", key)));
     for (Expr test : last.predicates()) {
-      if (!(Coverage.isCondition(test) && Paths.withOwnValue(test, key) instanceof Expr onRow)) {
+      if (!(Forms.isCondition(test) && Paths.withOwnValue(test, key) instanceof Expr onRow)) {
         return new Keys(scan, Paths.joined(onward));
       }
       filters.addAll(conjuncts(onRow));
@@ -228,7 +227,8 @@ final class Relations {
 
   static @Nullable Aggregate aggregate(Expr.Flwor flwor) {
     List<Clause> clauses = flwor.clauses();
-    if (!(clauses.getFirst() instanceof Clause.For first && loop(first) instanceof Scan scan)) {
+    if (clauses.stream().noneMatch(Clause.GroupBy.class::isInstance)
+        || !(clauses.getFirst() instanceof Clause.For first && loop(first) instanceof Scan scan)) {
       return null;
     }
     List<Expr> filters = new ArrayList<>(scan.filters());
@@ -279,19 +279,5 @@ final class Relations {
             && arguments.size() == 1
         ? arguments.getFirst()
         : null;
-  }
-
-  /**
-   * Whether a value from a row is the row itself, or steps to its members or attributes. Such a
-   * step does fail on some documents, which {@link MovedPaths} leaves to the source.
-   */
-  static boolean cannotFail(Expr value) {
-    return value instanceof Expr.ContextItem
-        || (value instanceof Expr.Path(_, Expr left, Expr right)
-            && cannotFail(left)
-            && cannotFail(right))
-        || (value instanceof Expr.Step step
-            && step.predicates().isEmpty()
-            && (step.axis() == Axis.CHILD || step.axis() == Axis.ATTRIBUTE));
   }
 }

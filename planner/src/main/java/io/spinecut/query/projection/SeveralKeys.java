@@ -35,7 +35,7 @@ final class SeveralKeys {
     }
     List<Expr> steps = Paths.steps(flwor.result());
     return steps.getFirst() instanceof Expr.Variable
-            && Paths.bare(steps).stream().skip(1).allMatch(Relations::cannotFail)
+            && Paths.bare(steps).stream().skip(1).allMatch(Forms::isPlainPath)
         ? JoinLoops.asSet(flwor)
         : counted;
   }
@@ -51,7 +51,7 @@ final class SeveralKeys {
       List<Expr> toKey = Paths.steps(Paths.normalized(sides.getFirst()));
       if (Relations.startsAtRoot(sides.getLast())
           && toKey.size() > 1
-          && toKey.stream().allMatch(it -> it instanceof Expr.Step && Relations.cannotFail(it))) {
+          && toKey.stream().allMatch(it -> it instanceof Expr.Step && Forms.isPlainPath(it))) {
         int at = test.position();
         Expr matches =
             new Expr.Comparison(at, test.relation(), true, toKey.getLast(), sides.getLast());

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  */
 public final class Wishes {
   private static final int MOST_SIDES = 8;
+  private static final int MOST_COUNTING = 16;
   private static final int MOST_WISHES = 3;
 
   private final Map<String, Side> sides = new LinkedHashMap<>();
@@ -36,7 +37,9 @@ public final class Wishes {
   /** For groups that count distinct values. A later one is for rows that have several each. */
   private final List<List<Side>> counting = new ArrayList<>();
 
-  private Wishes() {}
+  private Wishes(List<Expr> bodies) {
+    bodies.forEach(this::collect);
+  }
 
   /**
    * Alternatives, the best first, each with just the columns that the query reads. It takes every
@@ -45,28 +48,33 @@ public final class Wishes {
    * @param isPlannable says whether the engine accepts a rewritten query
    */
   public static List<Definition> of(Program query, Predicate<Program> isPlannable) {
-    List<Expr> bodies = ProjectionRewrite.bodiesOf(query);
-    Expr byOwners = SeveralKeys.byOwners(bodies.getFirst());
-    if (byOwners.equals(bodies.getFirst())) {
-      return of(bodies, query, isPlannable);
+    List<Wishes> found = ProjectionRewrite.bounded(query, () -> in(query)).orElse(List.of());
+    List<Definition> all = new ArrayList<>();
+    for (int at = 0; at < found.size(); at++) {
+      // Room is left for one of each later reading.
+      int room = MOST_WISHES - all.size() - (found.size() - 1 - at);
+      found.get(at).serving(query, isPlannable).stream().limit(room).forEach(all::add);
     }
-    // Only a build shows whether a row has several keys. If so, all of these fail.
-    List<Definition> single = of(List.of(bodies.getFirst()), query, isPlannable);
-    List<Definition> several = of(List.of(byOwners), query, isPlannable);
-    return Stream.concat(single.stream().limit(MOST_WISHES - 1), several.stream())
-        .limit(MOST_WISHES)
-        .toList();
+    return List.copyOf(all);
   }
 
-  private static List<Definition> of(
-      List<Expr> bodies, Program query, Predicate<Program> isPlannable) {
-    var wishes = new Wishes();
-    bodies.forEach(wishes::collect);
-    List<Definition> counting = serving(wishes.counting.stream(), query, isPlannable);
+  /** The candidates of each way to read the query that needs projections of its own. */
+  private static List<Wishes> in(Program query) {
+    List<Expr> bodies = ProjectionRewrite.bodiesOf(query);
+    Expr byOwners = SeveralKeys.byOwners(bodies.getFirst());
+    // Only a build shows whether a row has several keys. If so, all of the first fail.
+    return byOwners.equals(bodies.getFirst())
+        ? List.of(new Wishes(bodies))
+        : List.of(new Wishes(List.of(bodies.getFirst())), new Wishes(List.of(byOwners)));
+  }
+
+  private List<Definition> serving(Program query, Predicate<Program> isPlannable) {
+    List<Definition> counting =
+        serving(this.counting.stream().limit(MOST_COUNTING), query, isPlannable);
     if (!counting.isEmpty()) {
       return counting;
     }
-    List<Side> sides = wishes.sides.values().stream().limit(MOST_SIDES).toList();
+    List<Side> sides = this.sides.values().stream().limit(MOST_SIDES).toList();
     Stream<List<Side>> pairs =
         IntStream.range(0, sides.size())
             .boxed()
@@ -198,7 +206,7 @@ public final class Wishes {
         path,
         it ->
             it instanceof Expr.Step step
-                && step.predicates().stream().anyMatch(Coverage::isCondition));
+                && step.predicates().stream().anyMatch(Forms::isCondition));
   }
 
   /** The values of a loop's row that something is equal to. */

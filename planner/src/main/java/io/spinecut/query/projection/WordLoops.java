@@ -80,10 +80,11 @@ final class WordLoops {
         case Clause.Where(_, Expr test) when ofWord(word, test) instanceof Expr own ->
             words =
                 new Expr.Filter(
-                    at, words, Coverage.isCondition(own) ? own : Paths.call("boolean", own));
+                    at, words, Forms.isCondition(own) ? own : Paths.call("boolean", own));
         case Clause.Let(_, String name, Expr value)
             when keys.contains(name) && ofWord(word, value) instanceof Expr own -> {
-          if (key != null) {
+          // A word that made no key would have no copy of its row.
+          if (key != null || !Forms.isOneItem(own)) {
             return null;
           }
           key = name;

@@ -34,7 +34,18 @@ record KeySurvey(int numbers, int respelled, boolean isJoinable) {
       """;
 
   /** One side's key. */
-  private record Keyed(String rows, Key key) {}
+  private record Keyed(String rows, Key key) {
+    /** A path to the nodes that have its values' JSON types. */
+    String nodes(boolean isXml) {
+      String up =
+          !isXml && key.kind() == Key.Kind.NODE && key.mayBeText() ? "/ancestor-or-self::*[1]" : "";
+      return "(%s)/(%s)%s".formatted(rows, key.text(), up);
+    }
+
+    boolean hasSeveral(Inquirer inquirer) {
+      return inquirer.holds("exists((%s)[count(%s) > 1])".formatted(rows, key.text()));
+    }
+  }
 
   /** It throws where there can be no projection. */
   static KeySurvey of(Definition definition, boolean isXml, Inquirer inquirer) {
@@ -67,11 +78,10 @@ record KeySurvey(int numbers, int respelled, boolean isJoinable) {
 
   private static KeySurvey of(List<Keyed> sides, boolean isXml, Inquirer inquirer) {
     Key.Kind kind = sides.getFirst().key.kind();
-    String nodes =
-        sides.stream()
-            .map(it -> "(%s)/(%s)".formatted(it.rows, it.key.text()))
-            .collect(Collectors.joining(" | ", "(", ")[json-type(.) != 'null']"));
-    String type = isXml || kind != Key.Kind.NODE ? "string" : typeOf(nodes, inquirer);
+    String all =
+        sides.stream().map(it -> it.nodes(isXml)).collect(Collectors.joining(" | ", "(", ")"));
+    String nodes = all + "[json-type(.) != 'null']";
+    String type = isXml || kind != Key.Kind.NODE ? "string" : typeOf(all, sides, inquirer);
     boolean holdsNumbers = type.equals("number");
     boolean respells =
         holdsNumbers
@@ -97,11 +107,15 @@ record KeySurvey(int numbers, int respelled, boolean isJoinable) {
     return new KeySurvey(holdsNumbers ? 1 : 0, respells ? 1 : 0, isJoinable);
   }
 
-  private static String typeOf(String nodes, Inquirer inquirer) {
+  private static String typeOf(String nodes, List<Keyed> sides, Inquirer inquirer) {
     List<String> types =
         inquirer.rows("distinct-values(%s/json-type(.))".formatted(nodes)).stream()
             .map(List::getFirst)
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    // The sort refuses a row with several keys, but never sees a null.
+    if (types.remove("null") && sides.stream().anyMatch(it -> it.hasSeveral(inquirer))) {
+      throw Definition.refusal("a row has several keys, of which some may be null");
+    }
     if (types.size() > 1) {
       throw Definition.refusal("the key has several types: " + String.join(" and ", types));
     }

@@ -162,7 +162,7 @@ record Listing(Projection projection) {
         order.set(at, presentKey(side.keys().get(at), isXml) + "/number()");
       }
     }
-    String digit = projection.parts().size() == 1 ? "" : ", '" + index + "'";
+    String digit = projection.parts().size() == 1 ? "" : constant(String.valueOf(index));
     String value = side.counted() instanceof Key key ? ", " + writtenKey(key, isXml) : "";
     String keys = String.join(", ", order) + digit;
     String head = String.join(", ", written) + digit + value;
@@ -175,19 +175,28 @@ record Listing(Projection projection) {
       loops += ", %s in $row/(%s)".formatted(WORD, words.text());
       List<String> cells = cells(part).stream().map(it -> it.equals(WORD) ? NOTHING : it).toList();
       keyless.add(
-          text("%s[empty(%s)]".formatted(rows, words.text()), none + ", 'b'", headOfNone, cells));
+          text(
+              "%s[empty(%s)]".formatted(rows, words.text()),
+              none + constant("b"),
+              headOfNone,
+              cells));
     }
     if (side.ancestry() instanceof Ancestry ancestry) {
       for (Ancestry.Level level : ancestry.levels()) {
         List<String> cells = cellsOfStandIn(part, ancestry, level);
-        keyless.add(text("(" + standIns(level) + ")", none + ", 'b'", headOfNone, cells));
+        keyless.add(text("(" + standIns(level) + ")", none + constant("b"), headOfNone, cells));
       }
     }
     // A group takes the columns of its key from its first row, which a stand-in lacks.
-    String first = keyless.isEmpty() ? "" : ", 'a'";
+    String first = keyless.isEmpty() ? "" : constant("a");
     return Stream.concat(
             Stream.of(text(loops, keys + first + value, head, cells(part))), keyless.stream())
         .toList();
+  }
+
+  /** A further sort key or cell. A bare literal is refused if a member has it as its name. */
+  private static String constant(String text) {
+    return ", concat((), '%s')".formatted(text);
   }
 
   private static String text(String rows, String order, String head, List<String> cells) {

@@ -8,6 +8,8 @@ import static io.spinecut.query.logical.Expr.Operator.SUBTRACT;
 import io.spinecut.query.kernel.ZonedDate;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.function.Traits.Flag;
+import io.spinecut.query.lower.function.Traits.Gives;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
@@ -50,6 +52,12 @@ final class DateArithmetic {
     addPart(library, "hours", Unit.SECONDS, 3600, Dates.DAY);
     addPart(library, "minutes", Unit.SECONDS, 60, 3600);
     addPart(library, "seconds", Unit.SECONDS, 1, 60);
+    library.declare(
+        Traits.ofValues(Gives.DURATION, Flag.CALENDAR), "xs:dayTimeDuration xs:yearMonthDuration");
+    library.declare(
+        Traits.ofValues(Gives.NUMBER),
+        "years-from-duration months-from-duration days-from-duration hours-from-duration"
+            + " minutes-from-duration seconds-from-duration");
   }
 
   /**

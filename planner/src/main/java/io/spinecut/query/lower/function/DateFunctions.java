@@ -2,6 +2,8 @@ package io.spinecut.query.lower.function;
 
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.function.Traits.Flag;
+import io.spinecut.query.lower.function.Traits.Gives;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
@@ -57,6 +59,16 @@ final class DateFunctions {
     add(library, "from-unix-time", DateFunctions::fromUnixTime);
     DateArithmetic.register(library);
     TimeZones.register(library);
+    library.declare(Traits.ofValues(Gives.TIME), "xs:date xs:dateTime parse-ietf-date");
+    library.declare(Traits.ofValues(Gives.UTC_TIME), "from-unix-time");
+    library.declare(
+        Traits.ofValues(Gives.NUMBER, Flag.KEY),
+        "year-from-date month-from-date day-from-date year-from-dateTime month-from-dateTime"
+            + " day-from-dateTime hours-from-dateTime minutes-from-dateTime day-of-week"
+            + " to-unix-time");
+    library.declare(Traits.ofValues(Gives.NUMBER), "seconds-from-dateTime");
+    library.declare(
+        Traits.ofValues(Gives.STRING, Flag.KEY, Flag.TAKES_PLACE), "format-date format-dateTime");
   }
 
   private static void add(Library library, String name, BiFunction<Context, Atom, Atom> body) {

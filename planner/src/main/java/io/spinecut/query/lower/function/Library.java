@@ -72,6 +72,7 @@ public final class Library {
 
   private final Map<String, Function> functions = new TreeMap<>();
   private final Map<String, Body> measures = new TreeMap<>();
+  private final Map<String, Traits> traits = new TreeMap<>();
 
   private Library() {}
 
@@ -103,6 +104,25 @@ public final class Library {
 
   void add(String name, int fewest, int most, Body body) {
     functions.put(name, new Function(fewest, most, body));
+  }
+
+  /** Says what holds for some functions that have been added, with spaces between their names. */
+  void declare(Traits common, String names) {
+    for (String name : names.split(" ", -1)) {
+      if (!functions.containsKey(name) || traits.put(name, common) != null) {
+        throw new IllegalArgumentException(name + " is unknown, or is declared twice");
+      }
+    }
+  }
+
+  /** Null unless it is a built-in function whose traits are declared. */
+  public static @Nullable Traits traitsOf(String name) {
+    return STANDARD.traits.get(name);
+  }
+
+  /** Those of all built-in functions, in order. */
+  public static List<String> names() {
+    return List.copyOf(STANDARD.functions.keySet());
   }
 
   /** A function of one sequence. */

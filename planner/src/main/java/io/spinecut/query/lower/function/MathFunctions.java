@@ -3,6 +3,7 @@ package io.spinecut.query.lower.function;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Powers;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.lower.function.Traits.Gives;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Numeric;
@@ -36,6 +37,8 @@ final class MathFunctions {
                 context,
                 Atoms.operand(context, both.getFirst()),
                 Atoms.operand(context, both.getLast())));
+    library.declare(
+        Traits.ofValues(Gives.NUMBER), "math:sqrt math:log math:log10 math:exp math:pow");
   }
 
   private static void add(

@@ -3,6 +3,9 @@ package io.spinecut.query.lower.function;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.logical.Expr.SetOperator;
 import io.spinecut.query.logical.Labels;
+import io.spinecut.query.lower.function.Traits.Count;
+import io.spinecut.query.lower.function.Traits.Gives;
+import io.spinecut.query.lower.function.Traits.Takes;
 import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
@@ -58,6 +61,7 @@ final class NodeFunctions {
     library.addOfItem("path", NodePaths::path);
     library.add("outermost", (context, value) -> without(context, value, Reach.ANCESTOR));
     library.add("innermost", (context, value) -> without(context, value, Reach.DESCENDANT));
+    library.declare(Traits.of(Takes.VALUES, Gives.STRING, Count.ONE), "json-type");
   }
 
   private static Atom ofNode(

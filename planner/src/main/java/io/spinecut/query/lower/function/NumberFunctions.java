@@ -3,6 +3,8 @@ package io.spinecut.query.lower.function;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.function.Traits.Flag;
+import io.spinecut.query.lower.function.Traits.Gives;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
@@ -71,6 +73,11 @@ public final class NumberFunctions {
     }
     library.addOfNumbers(
         "xs:boolean", 1, 1, (context, atoms) -> Atoms.castToTruth(context, atoms.getFirst()));
+    library.declare(
+        Traits.ofValues(Gives.NUMBER, Flag.KEY),
+        "number abs floor ceiling round hash xs:decimal xs:integer xs:long xs:int");
+    library.declare(Traits.ofValues(Gives.NUMBER), "round-half-to-even xs:double xs:float");
+    library.declare(Traits.ofValues(Gives.BOOLEAN), "xs:boolean");
   }
 
   public static Atom arithmetic(Context context, Expr.Operator operator, Value left, Value right) {

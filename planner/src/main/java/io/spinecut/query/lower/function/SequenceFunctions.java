@@ -1,6 +1,10 @@
 package io.spinecut.query.lower.function;
 
 import io.spinecut.query.group.Brackets;
+import io.spinecut.query.lower.function.Traits.Count;
+import io.spinecut.query.lower.function.Traits.Flag;
+import io.spinecut.query.lower.function.Traits.Gives;
+import io.spinecut.query.lower.function.Traits.Takes;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Gather;
 import io.spinecut.query.lower.path.Gathers;
@@ -68,6 +72,26 @@ final class SequenceFunctions {
     library.add("zero-or-one", (context, value) -> counted(context, value, false, true));
     library.add("one-or-more", (context, value) -> counted(context, value, true, false));
     library.add("exactly-one", (context, value) -> counted(context, value, true, true));
+    library.declare(
+        Traits.of(Takes.NOTHING, Gives.BOOLEAN, Count.ONE, Flag.NEVER_FAILS), "true false");
+    library.declare(Traits.of(Takes.TRUTH, Gives.BOOLEAN, Count.ONE), "boolean not");
+    library.declare(
+        Traits.of(Takes.SIZE, Gives.BOOLEAN, Count.ONE, Flag.NEVER_FAILS, Flag.IGNORES_REPEATS),
+        "exists empty");
+    library.declare(
+        Traits.of(Takes.SIZE, Gives.NUMBER, Count.ONE, Flag.NEVER_FAILS, Flag.KEY), "count");
+    library.declare(Traits.of(Takes.POSITION, Gives.NUMBER, Count.ONE), "position last");
+    library.declare(
+        Traits.of(Takes.BAG, Gives.NUMBER, Count.AT_MOST_ONE), "sum avg median quantile");
+    library.declare(
+        Traits.of(
+            Takes.BAG, Gives.VALUES, Count.AT_MOST_ONE, Flag.IGNORES_REPEATS, Flag.JUDGES_STRINGS),
+        "min max");
+    library.declare(Traits.of(Takes.EACH, Gives.VALUES, Count.ANY), "data");
+    library.declare(
+        Traits.of(Takes.LIST, Gives.VALUES, Count.ANY, Flag.JUDGES_STRINGS), "distinct-values");
+    library.declare(Traits.of(Takes.LIST, Gives.ITEMS, Count.AT_MOST_ONE), "head");
+    library.declare(Traits.of(Takes.LIST, Gives.ITEMS, Count.ANY), "tail subsequence reverse");
   }
 
   /** The items as numbers. A blank value is left out, and any other that isn't a number fails. */

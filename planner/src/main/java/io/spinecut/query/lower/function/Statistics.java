@@ -1,6 +1,9 @@
 package io.spinecut.query.lower.function;
 
 import io.spinecut.query.analyze.ColumnTypes;
+import io.spinecut.query.lower.function.Traits.Count;
+import io.spinecut.query.lower.function.Traits.Gives;
+import io.spinecut.query.lower.function.Traits.Takes;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
@@ -42,6 +45,9 @@ final class Statistics {
         "stddev-pop",
         (context, values) -> MathFunctions.root(context, variance(context, values, false)));
     library.add(Correlations.FUNCTION, Statistics::correlation);
+    library.declare(
+        Traits.of(Takes.BAG, Gives.NUMBER, Count.AT_MOST_ONE),
+        "variance variance-pop stddev stddev-pop");
   }
 
   private static Numeric variance(Context context, Value values, boolean ofSample) {

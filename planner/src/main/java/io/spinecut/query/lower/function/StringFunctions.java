@@ -3,6 +3,10 @@ package io.spinecut.query.lower.function;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
+import io.spinecut.query.lower.function.Traits.Count;
+import io.spinecut.query.lower.function.Traits.Flag;
+import io.spinecut.query.lower.function.Traits.Gives;
+import io.spinecut.query.lower.function.Traits.Takes;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
@@ -69,6 +73,18 @@ final class StringFunctions {
     add(library, "replace", 3, 4, Regexes::replace);
     library.add(EditDistance.NAME, 2, 2, EditDistance::of);
     library.add("tokenize", 1, 3, Regexes::tokenize);
+    library.declare(
+        Traits.of(Takes.VALUES, Gives.STRING, Count.ONE, Flag.KEY),
+        "string concat substring substring-before substring-after normalize-space"
+            + " upper-case lower-case translate replace");
+    library.declare(Traits.ofValues(Gives.STRING, Flag.KEY), "xs:string");
+    library.declare(Traits.of(Takes.VALUES, Gives.NUMBER, Count.ONE, Flag.KEY), "string-length");
+    library.declare(Traits.ofValues(Gives.NUMBER, Flag.TELLS_LITERALS), EditDistance.NAME);
+    library.declare(
+        Traits.of(Takes.VALUES, Gives.BOOLEAN, Count.ONE),
+        "contains starts-with ends-with matches");
+    library.declare(Traits.of(Takes.LIST, Gives.STRING, Count.ONE), "string-join");
+    library.declare(Traits.of(Takes.LIST, Gives.STRING, Count.ANY), "tokenize");
   }
 
   /** Unlike the others, it takes a JSON array or object, as the text of all that is in it. */

@@ -5,6 +5,8 @@ import io.spinecut.query.kernel.ZonedDate;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.function.Traits.Flag;
+import io.spinecut.query.lower.function.Traits.Gives;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
@@ -66,6 +68,12 @@ public final class TimeZones {
           });
     }
     library.add("implicit-timezone", 0, 0, (_, _) -> Durations.of(Amounts.ZERO, Unit.SECONDS));
+    library.declare(
+        Traits.ofValues(Gives.TIME, Flag.CALENDAR),
+        "adjust-date-to-timezone adjust-dateTime-to-timezone");
+    library.declare(
+        Traits.ofValues(Gives.DURATION, Flag.CALENDAR),
+        "timezone-from-date timezone-from-dateTime");
   }
 
   /**

@@ -348,7 +348,7 @@ public final class Compilation {
     return expanded;
   }
 
-  /** States what {@code Views} has to have foreseen, unless the query is refused anyway. */
+  /** Has the query lowered again for the expanded view at the end, unless it is refused anyway. */
   public void requireExpandedView() {
     lacksRows |= !expanded;
   }
@@ -363,7 +363,7 @@ public final class Compilation {
   }
 
   /** Has the query lowered again for the expanded view, unless it is in that view. */
-  void restartInExpandedView() {
+  public void restartInExpandedView() {
     if (!expanded) {
       throw new NeedsExpandedView();
     }
