@@ -3,8 +3,8 @@ package io.spinecut.cluster.queries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.spinecut.cluster.catalog.CatalogClient;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.CatalogState;
@@ -21,16 +21,15 @@ import io.spinecut.query.Query;
 import io.spinecut.query.projection.Column;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection;
-import io.spinecut.tree.Manifest;
+import io.spinecut.tree.spine.Manifest;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class ProjectionChooserTest {
   private static boolean isChosen(int revision, byte[] description) {
-    var catalog = new CatalogClient(new CatalogState(new MemoryStore())::apply, new Random(1));
+    var catalog = InProcessCatalog.create(() -> 0, 1, new CatalogState(new MemoryStore())::apply);
     var chooser = new ProjectionChooser(new CatalogView(catalog), _ -> {});
     var origin =
         Origin.newBuilder()

@@ -508,9 +508,9 @@ final class Coverage {
       case TRUTH -> arguments.forEach(it -> condition(it, scope));
       case SIZE -> arguments.forEach(it -> counted(it, scope));
       case BAG -> {
-        for (Expr it : arguments) {
-          require(values(it, scope).isInOrder || traits.gives() != Gives.VALUES || !mayBeTime(it));
-        }
+        Expr all = arguments.getFirst();
+        require(values(all, scope).isInOrder || traits.gives() != Gives.VALUES || !mayBeTime(all));
+        arguments.stream().skip(1).forEach(it -> shown(it, scope));
       }
       case VALUES -> {
         List<Expr> read =

@@ -86,12 +86,13 @@ class DirtyProjectionsTest {
           true  ~ [{"k":10},{"k":9}] ~ for $r in /json/_ group by $k := $r/k/text()/. return [$k, count($r)]
           false ~ [{"k":"a"}] ~ let $v := '' return count(distinct-values(/json/_[edit-distance(k, $v) = 1]/k))
           true  ~ [{"k":"a"}] ~ count(distinct-values(/json/_[edit-distance(k, '') = 1]/k))
+          false ~ [{"k":"b","n":1},{"k":"a","n":2}] ~ string-join((count(distinct-values(/json/_/k)), sum(/json/_[n > 5]/n, /json/_/data(n))), ',')
           false ~ {"p":[{"k":10},{"k":9}],"q":[{"k":9.0},{"k":10.0}]} ~ count(/json/p/_[k/text() = /json/q/_/k/text()])
           true  ~ [{"k":"a","t":["b","a"]}] ~ for $r in /json/_ let $t := $r/sort(t/_) group by $k := $r/k return [$k, string-join($t, ',')]
           true  ~ <d><p k="a"><t>x</t><t>y</t></p><p k="b"><t>y</t><t>x</t></p></d> ~ for $r in /d/p where ($r/reverse(t))[1] = 'x' group by $k := $r/@k return [$k, count($r)]
           false ~ [{"w":"2024-01-01,,2025-01-01"}] ~ for $w in /json/_/tokenize(w, ',') group by $k := format-date($w, '[Y]') return [$k, count($w)]
           false ~ [{"k":1,"t":["x"]}] ~ for $r in /json/_ group by $k := $r/k return [$k, count($r//_[. = 'x']/descendant-or-self::_)]
-          false ~ [{"t":["x"]}] ~ count(distinct-values(/json/_/t/_[descendant-or-self::item]))
+          true  ~ [{"t":["x"]}] ~ count(distinct-values(/json/_/t/_[descendant-or-self::item]))
           true  ~ [{"k":1,"p":2,"votes":{"1":4}},{"k":2,"p":1}] ~ count(/json/_[p = /json/_/k])
           true  ~ [{"a":1,"b":2,"w":"x y"}] ~ for $w in /json/_/tokenize(w) group by $k := $w return [$k, count($w)]
           """)

@@ -81,8 +81,8 @@ final class SequenceFunctions {
     library.declare(
         Traits.of(Takes.SIZE, Gives.NUMBER, Count.ONE, Flag.NEVER_FAILS, Flag.KEY), "count");
     library.declare(Traits.of(Takes.POSITION, Gives.NUMBER, Count.ONE), "position last");
-    library.declare(
-        Traits.of(Takes.BAG, Gives.NUMBER, Count.AT_MOST_ONE), "sum avg median quantile");
+    library.declare(Traits.of(Takes.BAG, Gives.NUMBER, Count.AT_MOST_ONE), "avg median quantile");
+    library.declare(Traits.of(Takes.BAG, Gives.NUMBER, Count.ANY), "sum");
     library.declare(
         Traits.of(
             Takes.BAG, Gives.VALUES, Count.AT_MOST_ONE, Flag.IGNORES_REPEATS, Flag.JUDGES_STRINGS),

@@ -20,7 +20,7 @@ public record Traits(Takes takes, Gives gives, Count count, Set<Flag> flags) {
     SIZE,
     /** One value of each, or of the context item if it has none. More is an error. */
     VALUES,
-    /** The values, in any order. */
+    /** The values of the first, in any order. It may give another as it is. */
     BAG,
     /** The values, each by itself. Its results are in their order. */
     EACH,
