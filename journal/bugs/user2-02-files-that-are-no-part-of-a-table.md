@@ -6,8 +6,8 @@
 
 **Fix.** Files under the staging folders of Spark, Hive and Hadoop are passed over, unless the source spells that folder out. A listing that meets the log of Delta, Iceberg, Hudi or a Spark stream above any chosen file is refused by that name. So are several local files of such a table, in the command and in Python.
 
-**Left.** `s3://lake/t/data/` and `t/part-*` list nothing of the log. To see it would take a listing outside the source, which the cluster's settings may not allow. Reading the logs would be a feature.
+At first only the source's own listing was searched, which misses `t/day=1/`, `t/part-*` and Iceberg's `t/data/`. For those the log's folder is now listed too, if the settings and the keys allow it. Reading the logs would be a feature.
 
-**Cost.** A Delta table that was only ever appended to is refused too, though its files were right.
+**Cost.** Up to four more listings for such a source. A Delta table that was only ever appended to is refused too, though its files were right.
 
 **Tests.** `TableFoldersTest`, `ObjectStoreTest.aListOfSeveralPagesIsReadInTheOrderOfItsKeys`, and Python's `test_a_failed_attempt_is_passed_over_and_a_delta_table_refused`.

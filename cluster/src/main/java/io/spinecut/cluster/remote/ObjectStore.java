@@ -6,6 +6,7 @@ import io.spinecut.cluster.backup.proto.ObjectList;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.formats.input.JobMarkers;
 import io.spinecut.formats.input.TableLog;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -173,6 +175,37 @@ final class ObjectStore implements Server {
         Comparator.comparing(
             RemoteFile::getUrlBytes, ByteString.unsignedLexicographicalComparator()));
     return List.copyOf(files);
+  }
+
+  /** Refuses a part of a table, such as one partition, whose listing doesn't reach the log. */
+  void requireNoLogAround(String source, Predicate<String> isAllowed, Patience patience) {
+    String glob = source.endsWith("/") ? source + "**" : source;
+    Matcher wildcard = WILDCARD.matcher(glob);
+    if (!wildcard.find()) {
+      return;
+    }
+    String listed = glob.substring(0, wildcard.start());
+    for (String log : TableLog.placesAround(listed.substring(0, listed.lastIndexOf('/') + 1))) {
+      if (!log.startsWith(listed) && isAllowed.test(log)) {
+        for (String url : firstKeys(log, patience)) {
+          if (TableLog.tableOf(url).orElse(null) instanceof TableLog.Table table) {
+            throw table.refusal("");
+          }
+        }
+      }
+    }
+  }
+
+  /** The workers' keys may allow less than the settings do. */
+  private Set<String> firstKeys(String folder, Patience patience) {
+    try {
+      return patience.persist(folder, () -> listPage(folder, "")).getLengthsMap().keySet();
+    } catch (SpinecutException e) {
+      if (!e.code().equals("SOURCE_REFUSED")) {
+        throw e;
+      }
+      return Set.of();
+    }
   }
 
   /** One page of {@link BackupStore#list}. */

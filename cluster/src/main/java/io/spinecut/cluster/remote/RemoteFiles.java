@@ -59,11 +59,15 @@ public final class RemoteFiles {
 
   private List<RemoteFile> list(
       String source, String documents, AtomicInteger room, LongConsumer fetched) {
-    List<RemoteFile> found =
-        server(source, documents).list(source, Math.max(0, room.get()), patience(fetched));
+    Server server = server(source, documents);
+    List<RemoteFile> found = server.list(source, Math.max(0, room.get()), patience(fetched));
     if (found.isEmpty()) {
       throw new SpinecutException(
           SpinecutException.Kind.NOT_FOUND, "NO_SUCH_SOURCE", "nothing matches " + source);
+    }
+    if (server instanceof ObjectStore objects) {
+      Prefixes allowed = new RemoteSettings(settingsFile).prefixes(documents);
+      objects.requireNoLogAround(source, allowed::allows, patience(fetched));
     }
     found.stream()
         .filter(file -> BackupNames.occurIn(file.getUrl()))

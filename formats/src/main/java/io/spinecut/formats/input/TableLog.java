@@ -51,6 +51,15 @@ public enum TableLog {
     return Optional.empty();
   }
 
+  /** Where a log would be if a folder, which ends with a slash, held data files of its table. */
+  public static List<String> placesAround(String folder) {
+    String table = folder.replaceFirst("(?<=/)([^/=]++=[^/]*+/)++$", "");
+    return Stream.of(values())
+        .map(log ->
+            (log == ICEBERG ? table.replaceFirst("(?<=/)data/$", "") : table) + log.folder + "/")
+        .toList();
+  }
+
   /** Refuses several data files of such a table, as a shell's glob gives them. */
   public static void requireNone(List<Path> files) throws IOException {
     if (files.size() < 2) {
