@@ -222,7 +222,9 @@ public final class AuditLog implements AutoCloseable {
           text.substring(0, text.offsetByCodePoints(0, MOST_CHARACTERS))
               + "… (%d characters in all)".formatted(text.codePointCount(0, text.length()));
       case Collection<?> items when items.size() > MOST_ITEMS ->
-          Stream.concat(items.stream().limit(MOST_ITEMS), Stream.of("… (%d in all)".formatted(items.size())))
+          Stream.concat(
+                  items.stream().limit(MOST_ITEMS),
+                  Stream.of("… (%d in all)".formatted(items.size())))
               .toList();
       default -> value;
     };

@@ -37,7 +37,7 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime, b
           .thenComparing(Moment::isNamed)
           .thenComparing(moment -> moment.isNamed || !ZoneOffset.UTC.equals(moment.zone))
           .thenComparing(moment -> moment.zone != null)
-          .thenComparing(moment -> moment.zone == null ? 0 : moment.zone.getTotalSeconds());
+          .thenComparingInt(moment -> moment.zone == null ? 0 : moment.zone.getTotalSeconds());
 
   private static final Pattern PARTS =
       Pattern.compile(
