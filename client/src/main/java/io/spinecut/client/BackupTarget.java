@@ -3,7 +3,6 @@ package io.spinecut.client;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class BackupTarget {
   /** The stage is {@code listing}, {@code copying}, {@code reading} or a short last one. */
   public record Progress(String stage, long doneBytes, long totalBytes) {}
-
-  private static final Duration CALL_OFF_PATIENCE = Duration.ofSeconds(10);
 
   /** The request that calls off each call that is running. */
   private final Set<Request> callOffs = ConcurrentHashMap.newKeySet();
@@ -84,7 +81,7 @@ public final class BackupTarget {
 
   private boolean callOff(Request request) {
     return transport
-        .withPatience(CALL_OFF_PATIENCE)
+        .withPatience(CallingOff.PATIENCE)
         .call(request)
         .text("state")
         .equals("cancelled");
@@ -102,16 +99,7 @@ public final class BackupTarget {
     Request callOff = request.copy().json(cancelling);
     callOffs.add(callOff);
     try {
-      return repeat(request, body);
-    } catch (ApiException e) {
-      throw e;
-    } catch (RuntimeException e) {
-      try {
-        var _ = callOff(callOff);
-      } catch (ApiException unreached) {
-        e.addSuppressed(unreached);
-      }
-      throw e;
+      return CallingOff.ifAbandoned(() -> repeat(request, body), () -> callOff(callOff));
     } finally {
       callOffs.remove(callOff);
     }

@@ -3,6 +3,7 @@ package io.spinecut.client;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,14 @@ record Derivation(
     @Nullable Long ifVersion) {
 
   DocumentVersion run(Consumer<Round> progress) {
+    AtomicReference<Optional<String>> upload = new AtomicReference<>(Optional.empty());
+    Consumer<Round> noting = round -> upload.set(Optional.of(round.upload()));
+    return CallingOff.ifAbandoned(
+        () -> follow(noting.andThen(progress)),
+        () -> upload.get().ifPresent(it -> CallingOff.abort(transport, it)));
+  }
+
+  private DocumentVersion follow(Consumer<Round> progress) {
     Request work =
         describe(new Request("POST", "documents", into, route))
             .parameter("wait", SpinecutClient.WAIT_MILLIS)

@@ -33,21 +33,26 @@ final class Fetch {
             transport.call(
                 describe(new Request("POST", "documents", upload.document(), "fetch", "begin"))));
     Thread watcher = Thread.ofPlatform().name("spinecut-fetch").daemon().start(() -> watch(begun));
-    Retries retries = new Retries(patience, new Stopwatch());
     try {
-      while (true) {
-        Request request = describe(new Request("POST", "documents", upload.document(), "fetch"));
-        request.header(Request.UPLOAD, begun.upload());
-        request.activity = new Activity(begun.activity(), () -> look(begun).activity());
-        try {
-          return new DocumentVersion(
-              transport.callOn(begun.json().count("totalBytes"), request.once()));
-        } catch (ApiException e) {
-          retries.allow(e, farthest.get());
-        }
-      }
+      return CallingOff.ifAbandoned(
+          () -> repeat(begun, patience), () -> CallingOff.abort(transport, begun.upload()));
     } finally {
       watcher.interrupt();
+    }
+  }
+
+  private DocumentVersion repeat(SavedRanges begun, Duration patience) {
+    Retries retries = new Retries(patience, new Stopwatch());
+    while (true) {
+      Request request = describe(new Request("POST", "documents", upload.document(), "fetch"));
+      request.header(Request.UPLOAD, begun.upload());
+      request.activity = new Activity(begun.activity(), () -> look(begun).activity());
+      try {
+        return new DocumentVersion(
+            transport.callOn(begun.json().count("totalBytes"), request.once()));
+      } catch (ApiException e) {
+        retries.allow(e, farthest.get());
+      }
     }
   }
 
