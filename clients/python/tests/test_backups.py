@@ -3,9 +3,11 @@
 import random
 import tempfile
 import unittest
+import warnings
 from pathlib import Path
 
 from spinecut import Client, SpinecutError
+from spinecut.answers import Json
 
 from .cluster import cluster
 from .test_launcher import spinecut
@@ -34,3 +36,19 @@ class BackupsTest(unittest.TestCase):
         lost.unlink()
         with self.assertRaisesRegex(SpinecutError, lost.name):
             backups.verify()
+
+    def test_an_interrupt_calls_a_restore_off(self) -> None:
+        client = Client(cluster().urls, cluster().token)
+        client.ingest("interrupted", b"<r/>")
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory())) / "new" / "backups"
+        client.backups(folder).take()
+
+        def interrupt(progress: Json) -> None:
+            if progress["stage"] == "copying":
+                raise KeyboardInterrupt
+
+        # It warns unless the cluster confirms that it is called off.
+        with warnings.catch_warnings(action="error"):
+            with self.assertRaises(KeyboardInterrupt):
+                client.backups(folder, on_progress=interrupt).restore(document="interrupted")
+        self.assertEqual(client.describe("interrupted")["versions"], [1])

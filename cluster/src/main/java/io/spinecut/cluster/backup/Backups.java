@@ -212,7 +212,7 @@ public final class Backups implements AutoCloseable {
 
   private Summary work(Request request, Layout layout, Job job) {
     peers.view().refresh();
-    if (!peers.view().isUpgraded() || peers.view().members().stream().anyMatch(Backlog::isOlder)) {
+    if (!peers.view().isUpgraded() || Backlog.hasOlderInService(peers.view())) {
       throw SpinecutException.unavailable(
           "OLDER_NODES", "backups begin once every node runs this release; see 'spinecut status'");
     }

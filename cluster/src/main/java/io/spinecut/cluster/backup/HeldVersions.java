@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /** The versions whose files a backup keeps until this is closed. Their records are on disk. */
 final class HeldVersions implements AutoCloseable {
   /** One catalog entry holds the latest versions of so many documents. */
-  static final int DOCUMENTS_AT_ONCE = 2_000;
+  private static final int DOCUMENTS_AT_ONCE = 2_000;
 
   private static final Duration SHORTEST_HOLD = Duration.ofSeconds(30);
   private static final int RENEWALS_PER_HOLD = 6;

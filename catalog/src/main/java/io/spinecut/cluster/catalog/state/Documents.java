@@ -179,7 +179,7 @@ final class Documents implements QueryVersions.Source {
       page.add(version(id));
       bytes += page.getLast().getSerializedSize();
     }
-    return page;
+    return List.copyOf(page);
   }
 
   /** The numbers of a document's oldest versions. */
