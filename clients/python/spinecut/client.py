@@ -49,6 +49,7 @@ if TYPE_CHECKING:
     from pyarrow import Table as ArrowTable
 
 _T = TypeVar("_T")
+_OVERTAKEN_SECONDS = 60
 _WAIT_MILLIS = 1000
 _PAGE_ROWS = 10_000
 # Formats that are stored as JSON Lines.
@@ -649,14 +650,24 @@ class Client:
 
         Returns the nodes that are down, and so have yet to follow.
         """
-        path = _path("documents", document, "purge", ticket=self._ticket(), wait=0)
-        reply = self._cluster.send(Request("POST", path))
+        reply = self._begin_purge(document)
         while "stage" in reply:
             if on_progress:
                 on_progress(reply)
             path = _path("documents", document, "purge", "wait", wait=_WAIT_MILLIS)
             reply = self._cluster.send(Request("POST", path))
         return list(reply["pending"])
+
+    def _begin_purge(self, document: str) -> Json:
+        """An append may overtake a ticket. No copy of that request can act, so it takes another."""
+        deadline = time.monotonic() + _OVERTAKEN_SECONDS
+        while True:
+            path = _path("documents", document, "purge", ticket=self._ticket(), wait=0)
+            try:
+                return self._cluster.send(Request("POST", path))
+            except SpinecutError as refusal:
+                if refusal.code != "REQUEST_OVERTAKEN" or time.monotonic() > deadline:
+                    raise
 
     def _ticket(self) -> str:
         """Makes a change safe to send again."""

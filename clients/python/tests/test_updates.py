@@ -2,6 +2,7 @@
 
 import io
 import unittest
+from unittest import mock
 
 from spinecut import Client, SpinecutError
 
@@ -54,3 +55,10 @@ class UpdatesTest(unittest.TestCase):
         with self.assertRaises(SpinecutError) as refusal:
             self.client.query("updated", "string(/json/_[1]/who)", id=asked.id)
         self.assertEqual(refusal.exception.code, "QUERY_EXPIRED")
+
+    def test_a_purge_takes_another_ticket_if_a_write_overtakes_it(self) -> None:
+        overtaken = self.client._ticket()
+        self.client.update("updated", "delete node /json/_[1]")
+        tickets = [overtaken, self.client._ticket()]
+        with mock.patch.object(self.client, "_ticket", side_effect=tickets):
+            self.assertEqual(self.client.purge("updated"), [])

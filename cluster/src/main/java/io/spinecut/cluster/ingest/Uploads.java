@@ -702,6 +702,14 @@ public final class Uploads {
 
   /** To send all of an append again would store some of it twice. */
   private static SpinecutException made(Version version, String how) {
+    if (Blanks.isBlank(version)) {
+      // Nothing is left to compare with.
+      return new SpinecutException(
+          Kind.CONFLICT,
+          "UPLOAD_CLOSED",
+          "This ID made version %s of '%s', which a purge has erased. Versions that were appended to it still have its content."
+              .formatted(version.getNumber(), version.getDocument()));
+    }
     return new SpinecutException(
         Kind.CONFLICT,
         "SOURCE_CHANGED",

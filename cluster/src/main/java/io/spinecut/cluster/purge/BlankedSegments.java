@@ -1,20 +1,16 @@
 package io.spinecut.cluster.purge;
 
-import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
-import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.catalog.proto.Upload;
-import io.spinecut.cluster.ingest.proto.SourceDescription;
+import io.spinecut.cluster.ingest.Blanks;
 import io.spinecut.cluster.storage.Copies;
-import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Groups;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.VersionInfo;
-import io.spinecut.cluster.storage.proto.VersionSummary;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
@@ -35,21 +31,6 @@ public final class BlankedSegments {
   private static final Logger LOG = LoggerFactory.getLogger(BlankedSegments.class);
 
   public static final Duration TICK = Duration.ofSeconds(10);
-
-  static final Purge.Blanks BLANKS =
-      Purge.Blanks.newBuilder()
-          .setSource(
-              ByteString.copyFrom(
-                  Envelope.wrap(SourceDescription.newBuilder().setFormat("xml").build())))
-          .setInfo(
-              ByteString.copyFrom(
-                  Envelope.wrap(
-                      VersionSummary.newBuilder()
-                          .setFormat("xml")
-                          .setManifestFile(
-                              FileName.of(FileName.Kind.MANIFEST, 0, new byte[1]).toString())
-                          .build())))
-          .build();
 
   private final Peers peers;
   private long epoch;
@@ -84,7 +65,7 @@ public final class BlankedSegments {
 
   private boolean isSoundOrMended(Placement segment) {
     Upload record = peers.catalog().upload(segment.getUploadId()).orElseThrow();
-    if (!record.getVersion().getInfo().equals(BLANKS.getInfo())) {
+    if (!Blanks.isBlank(record.getVersion())) {
       return true;
     }
     for (Member holder : Groups.holders(peers.view(), segment.getGroups(0))) {
@@ -117,7 +98,7 @@ public final class BlankedSegments {
         Command.OnPurge.Builder step = PurgeJob.on(record.getDocument());
         step.getMendBuilder()
             .setUploadId(record.getId())
-            .setBlank(BLANKS.getInfo())
+            .setBlank(Blanks.ALL.getInfo())
             .setInfo(VersionInfo.of(file, manifest).toBytes());
         var _ = peers.catalog().purge(step.build());
         LOG.info(

@@ -139,6 +139,8 @@ public final class Leftovers {
           network.storage(worker.getAddress()).inventory(DrainFence.requestTo(worker).build());
       return Optional.of(found)
           .filter(it -> it.getDisk() == worker.getDiskId())
+          // A failing disk may not get to delete those, so it counts as down.
+          .filter(it -> placed.containsAll(it.getUnsyncedList()))
           .map(it ->
               it.getEntriesList().stream()
                   .map(entry -> entry.getHolding().getUpload())

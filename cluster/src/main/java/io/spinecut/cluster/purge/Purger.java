@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Purge;
 import io.spinecut.cluster.derive.Derivations;
+import io.spinecut.cluster.ingest.Blanks;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.Concurrency;
 import java.time.Duration;
@@ -63,7 +64,7 @@ public final class Purger implements AutoCloseable {
 
   /** Removes the earlier versions, under a user's precondition. */
   public static Purge begin(Catalog conditional, String document) {
-    return conditional.purge(PurgeJob.on(document).setBegin(BlankedSegments.BLANKS).build());
+    return conditional.purge(PurgeJob.on(document).setBegin(Blanks.ALL).build());
   }
 
   /** How far an unfinished one has come, in a user's words. */

@@ -39,6 +39,7 @@ final class InventoryPages {
         throw SpinecutException.unavailable("NODE_UNREACHABLE", "the worker has changed its disk");
       }
       all.addAllEntries(page.getEntriesList()).addAllAsExpected(page.getAsExpectedList());
+      all.addAllUnsynced(page.getUnsyncedList());
     }
     return all.build();
   }

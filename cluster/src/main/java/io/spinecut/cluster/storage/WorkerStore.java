@@ -669,6 +669,7 @@ public final class WorkerStore implements AutoCloseable {
     for (Holding holding : page.holdings()) {
       List<String> names = namesIn(holding);
       if (!names.isEmpty() && !isDurable(holding)) {
+        inventory.addUnsynced(holding.getUpload());
         continue;
       }
       List<FileName> intact = intact(holding, names);
