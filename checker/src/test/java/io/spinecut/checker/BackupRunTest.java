@@ -18,6 +18,12 @@ class BackupRunTest {
 
     Path history = dir.resolve("history.jsonl");
     assertThat(status).as("%s:%n%s", history, Verifier.verify(List.of(history))).isZero();
-    assertThat(history).content().contains("a resumed backup", "the export of restored edited");
+    assertThat(history)
+        .content()
+        .contains(
+            "a resumed backup",
+            "keeping 1 has left",
+            "a restore to be stopped",
+            "the export of restored edited");
   }
 }

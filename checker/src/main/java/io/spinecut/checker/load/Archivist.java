@@ -1,5 +1,6 @@
 package io.spinecut.checker.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
 import io.spinecut.checker.system.Shell;
@@ -16,13 +17,14 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Takes backups into one folder by the command line. It kills the first midway, and resumes it.
- * Each later one drops those before it, so the folder is set aside after each.
+ * Each later one keeps one or two, so the folder is set aside after each.
  */
 final class Archivist {
   private static final int FILES_BEFORE_THE_BREAK = 5;
@@ -34,6 +36,7 @@ final class Archivist {
   private final Path dir;
   private final Path target;
   private final List<Taken> taken = new CopyOnWriteArrayList<>();
+  private boolean hasRepeated;
 
   Archivist(Api api, Path dir) {
     this.api = api;
@@ -53,7 +56,7 @@ final class Archivist {
 
   void take(Client client, Random random) throws IOException, InterruptedException {
     if (!taken.isEmpty()) {
-      backUp(client, random, "--keep", "1");
+      backUp(client, random, "--keep", Integer.toString(2 - taken.size() % 2));
       return;
     }
     Shell.run("rm", "-rf", target, broken());
@@ -86,7 +89,12 @@ final class Archivist {
   private void backUp(Client client, Random random, String... options)
       throws IOException, InterruptedException {
     long start = api.history().now();
-    Reply reply = client.persist(_ -> run(random, () -> false, options));
+    var tries = new AtomicInteger();
+    Reply reply =
+        client.persist(_ -> {
+          tries.incrementAndGet();
+          return run(random, () -> false, options);
+        });
     if (!expect(reply.succeeded(), "a backup: " + reply)) {
       return;
     }
@@ -94,8 +102,19 @@ final class Archivist {
     Path copy = dir.resolve("backup-" + id);
     Shell.run("cp", "-al", target, copy);
     taken.add(new Taken(id, copy, start, reply.end()));
-    Reply verified = client.persist(_ -> run(random, () -> false, "--verify", "--backup", id));
-    expect(verified.succeeded(), "backup " + id + " is verified: " + verified);
+    List<String> left = reply.body().path("backups").valueStream().map(JsonNode::asText).toList();
+    int keep = options.length == 0 ? taken.size() : Integer.parseInt(options[1]);
+    List<String> all = taken.stream().map(Taken::id).toList();
+    // A command that gave up may have made its backup all the same.
+    hasRepeated |= tries.get() > 1;
+    expect(
+        left.contains(id)
+            && (hasRepeated || left.equals(all.subList(all.size() - keep, all.size()))),
+        "of %s, keeping %d has left %s".formatted(all, keep, left));
+    for (String kept : left) {
+      Reply verified = client.persist(_ -> run(random, () -> false, "--verify", "--backup", kept));
+      expect(verified.succeeded(), "backup " + kept + " is verified: " + verified);
+    }
   }
 
   /** The command begins with its first coordinator, so their order is drawn. */
@@ -103,7 +122,12 @@ final class Archivist {
       throws InterruptedException {
     List<String> urls = new ArrayList<>(api.urls());
     Collections.shuffle(urls, random);
-    return Commands.onBackups(api.through(urls), "backup", target, List.of(options), kill);
+    return Commands.onBackups(
+        api.through(urls),
+        "backup",
+        target.toString(),
+        List.of(options),
+        new Commands.Stop(kill, true));
   }
 
   /** The names of the files that are copied whole. A temporary one has a dot. */

@@ -14,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Stream;
 
-/** Two writers, two appenders and an updater, and beside them one backup after another. */
+/**
+ * Two writers, two appenders and an updater, and beside them backups and restores that are stopped.
+ */
 public final class BackupLoad extends Load {
   private static final int NODES = 3_000;
 
@@ -23,13 +26,17 @@ public final class BackupLoad extends Load {
   private final Random random;
   private final List<Author> authors;
   private final Archivist archivist;
+  private final HeldBucket bucket;
+  private final Restorer restorer;
 
-  /** The backups go into {@code dir}. */
-  public BackupLoad(Api api, Path dir, long seed) {
+  /** The backups go into {@code dir}, which has the cluster's secrets. */
+  public BackupLoad(Api api, Path dir, long seed) throws IOException {
     super(api, new Shelf(), Duration.ofSeconds(1));
     history = api.history();
     random = new Random(seed);
     archivist = new Archivist(api, dir);
+    bucket = new HeldBucket(dir, dir.resolve("secrets"));
+    restorer = new Restorer(api, archivist, bucket);
     authors =
         List.of(
             new Author("xml", Content.Replaced.draw(random, false)),
@@ -51,6 +58,8 @@ public final class BackupLoad extends Load {
             author.take(api, new Client(api, random), random);
             start((client, own) -> author.take(api, client, own), new Random(random.nextLong()), 2);
           }
+          restorer.take(new Client(api, random), random);
+          start(this::restoreInVain, new Random(random.nextLong()), 1);
           start(this::backUp, new Random(random.nextLong()), 1);
         });
   }
@@ -64,13 +73,23 @@ public final class BackupLoad extends Load {
     }
   }
 
-  /** Waits for a second backup, which drops the first. Returns whether it came in time. */
+  private void restoreInVain(Client client, Random own) throws InterruptedException {
+    excuseThisStep();
+    restorer.take(client, own);
+  }
+
+  /**
+   * Waits for a second backup, which drops the first, and for a restore that was stopped. Returns
+   * whether it came in time.
+   */
   public boolean awaitTwoBackups() throws IOException, InterruptedException {
     return Deadline.await(
         history,
         Promise.BACKUPS_HOLD,
-        "after the faults, for two backups",
-        () -> Optional.of("they have not ended").filter(_ -> archivist.taken().size() < 2));
+        "after the faults, for two backups and a stopped restore",
+        () ->
+            Optional.of("they have not ended")
+                .filter(_ -> archivist.taken().size() < 2 || !restorer.hasWatchedOne()));
   }
 
   /** Whether a whole backup was under way during one of these. */
@@ -93,7 +112,10 @@ public final class BackupLoad extends Load {
         Promise.RECOVERS_UNATTENDED,
         "the last requests get their replies",
         Deadline.LIMIT,
-        this::stop);
+        () -> {
+          stop();
+          bucket.close();
+        });
   }
 
   /** Tries the broken backup on an empty cluster, and then the last one that met a fault. */
@@ -121,14 +143,18 @@ public final class BackupLoad extends Load {
 
   private Reply restore(Api into, Path folder) throws InterruptedException {
     return new Client(into, random)
-        .persist(_ -> Commands.onBackups(into, "restore", folder, List.of(), () -> false));
+        .persist(_ ->
+            Commands.onBackups(into, "restore", folder.toString(), List.of(), Commands.Stop.NEVER));
   }
 
   private void examine(Api restored, Archivist.Taken backup) throws InterruptedException {
     List<String> names = documents(restored);
     history.observe(
         Promise.BACKUPS_HOLD,
-        names.equals(authors.stream().map(Author::document).sorted().toList()),
+        names.equals(
+            Stream.concat(authors.stream().map(Author::document), Stream.of(Restorer.DOCUMENT))
+                .sorted()
+                .toList()),
         "the restored documents are " + names);
     Map<Author, List<Long>> listed = new LinkedHashMap<>();
     // A backup is of one moment, so it has all that came before any version in it.

@@ -36,6 +36,11 @@ final class Commands {
     JsonNode of(byte[] bytes) throws IOException;
   }
 
+  /** When a command gets SIGKILL, or else SIGTERM. */
+  record Stop(BooleanSupplier isDue, boolean byForce) {
+    static final Stop NEVER = new Stop(() -> false, true);
+  }
+
   private Commands() {}
 
   static Reply ingest(Api api, Api.Upload upload, byte[] source, List<String> options)
@@ -115,31 +120,29 @@ final class Commands {
   }
 
   /**
-   * Runs {@code backup} or {@code restore}, and sends it SIGKILL once {@code kill} holds. The
-   * status is then 0. Not recorded.
+   * Runs {@code backup} or {@code restore}, and stops it once that is due. The status is then 0.
+   * Not recorded.
    */
-  static Reply onBackups(
-      Api api, String command, Path target, List<String> options, BooleanSupplier kill)
+  static Reply onBackups(Api api, String command, String target, List<String> options, Stop stop)
       throws InterruptedException {
-    List<String> words = new ArrayList<>(List.of(command, target.toString(), "--json"));
+    List<String> words = new ArrayList<>(List.of(command, target, "--json"));
     words.addAll(options);
-    return run(api, 200, _ -> words, JSON::readTree, kill);
+    return run(api, 200, _ -> words, JSON::readTree, stop);
   }
 
   private static Reply run(Api api, int success, Arguments arguments, Output output)
       throws InterruptedException {
-    return run(api, success, arguments, output, () -> false);
+    return run(api, success, arguments, output, Stop.NEVER);
   }
 
-  private static Reply run(
-      Api api, int success, Arguments arguments, Output output, BooleanSupplier kill)
+  private static Reply run(Api api, int success, Arguments arguments, Output output, Stop stop)
       throws InterruptedException {
     History history = api.history();
     try {
       Path folder = Files.createTempDirectory("spinecut-check-command");
       long start = history.now();
       try {
-        int exit = exitStatus(api, arguments.in(folder), folder, kill);
+        int exit = exitStatus(api, arguments.in(folder), folder, stop);
         if (exit == KILLED) {
           return new Reply("cli", start, history.now(), 0, JSON.valueToTree("killed"));
         }
@@ -159,7 +162,7 @@ final class Commands {
     }
   }
 
-  private static int exitStatus(Api api, List<String> arguments, Path folder, BooleanSupplier kill)
+  private static int exitStatus(Api api, List<String> arguments, Path folder, Stop stop)
       throws IOException, InterruptedException {
     List<String> words = Shell.spinecut(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
     words.addAll(arguments);
@@ -171,8 +174,13 @@ final class Commands {
     Process process = command.start();
     try {
       while (!process.waitFor(5, TimeUnit.MILLISECONDS)) {
-        if (kill.getAsBoolean()) {
-          process.destroyForcibly().waitFor();
+        if (stop.isDue.getAsBoolean()) {
+          if (stop.byForce) {
+            process.destroyForcibly();
+          } else {
+            process.destroy();
+          }
+          process.waitFor();
           return KILLED;
         }
       }
