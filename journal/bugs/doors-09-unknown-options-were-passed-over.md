@@ -4,7 +4,7 @@
 
 **Cause.** `PUT /v1/documents/NAME` ignored parameters that it didn't know.
 
-**Fix.** It refuses them, as do the beginning, the ranges and the commit of an upload. That can't help with old clusters, and those tell no release. So a client that has options for a table first asks for `…/columns`, a route that came with them.
+**Fix.** It refuses them, as do the beginning, the ranges and the commit of an upload. The last two still take `format`, which two tests of late writes showed that uploaders repeat. That can't help with old clusters, and those tell no release. So a client that has options for a table first asks for `…/columns`, a route that came with them.
 
 **Cost.** One small request for such an ingest. While a cluster has coordinators of both 0.5.0 and later, a failover between the two requests can still reach an old one.
 

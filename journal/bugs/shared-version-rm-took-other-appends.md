@@ -8,7 +8,7 @@
 
 **Options.** Looking only at the version's own count was simpler. But remove the shared version while a later append still has its rows, and then that one, and they are gone unasked. Guarding earlier versions too would stop scripts that clear away replaced versions, which a retention does anyway. A check in the coordinator could be overtaken by another removal.
 
-**Left.** Versions that 0.6.0 stored, or that a restore has brought back, have no count.
+**Left.** Versions that 0.6.0 stored have no count, and to find it would take a pass over every upload's record.
 
 **Cost.** Two fields in a version's record.
 

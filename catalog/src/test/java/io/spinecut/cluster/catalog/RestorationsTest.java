@@ -34,6 +34,16 @@ class RestorationsTest {
   }
 
   @Test
+  void aVersionStillTellsThatAppendsShareIt() {
+    Command.Restore.Builder restore = restoreOf(catalog, "doc", 5).toBuilder();
+    restore.getSegmentsBuilder(1).setAppends(3).setLastSharedNumber(5);
+    catalog.restore(restore.build());
+    assertThat(catalog.versions("doc").getFirst())
+        .extracting(Version::getAppends, Version::getLastSharedNumber)
+        .containsExactly(3, 5L);
+  }
+
+  @Test
   void noNumberIsGivenTwice() {
     ingest(catalog, "used");
     catalog.removeDocument("used");

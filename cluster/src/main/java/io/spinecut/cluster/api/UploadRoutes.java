@@ -231,7 +231,8 @@ public final class UploadRoutes {
   }
 
   private void send(Context context, Caller caller) throws IOException {
-    Requests.allowOnly(context, "offset", "stop", "dtdBytes");
+    // Uploaders repeat the format that they began with.
+    Requests.allowOnly(context, "offset", "stop", "dtdBytes", "format");
     long offset = Requests.number(context, "offset", MAX_OFFSET).orElse(0);
     String range = context.header("Content-Range");
     if (offset == 0 && range != null && !FROM_START.matcher(range).matches()) {
@@ -262,7 +263,7 @@ public final class UploadRoutes {
   }
 
   private void commit(Context context, Caller caller) throws IOException {
-    Requests.allowOnly(context, "sourceCrc32c", "sourceDigest");
+    Requests.allowOnly(context, "sourceCrc32c", "sourceDigest", "format");
     OptionalLong checksum = Requests.number(context, "sourceCrc32c", MAX_CHECKSUM);
     String digest = digest(context, "sourceDigest", "sourceCrc32c");
     SkippedLines skipped =

@@ -197,7 +197,9 @@ final class RestoredSegments implements AutoCloseable {
             .setListed(saved.getListed())
             .setNumber(saved.getNumber())
             .setUser(saved.getUser())
-            .setCommittedAt(saved.getCommittedAt());
+            .setCommittedAt(saved.getCommittedAt())
+            .setAppends(saved.getAppends())
+            .setLastSharedNumber(saved.getLastSharedNumber());
     segment
         .getCommitBuilder()
         .setInfo(ByteString.copyFrom(Envelope.wrap(summary.build())))

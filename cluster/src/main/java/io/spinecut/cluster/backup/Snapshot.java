@@ -114,6 +114,8 @@ final class Snapshot implements AutoCloseable {
         .setNumber(version.getNumber())
         .setUser(version.getUser())
         .setCommittedAt(version.getCommittedAt())
+        .setAppends(version.getAppends())
+        .setLastSharedNumber(version.getLastSharedNumber())
         .setInfo(version.getInfo())
         .setChunkFormat(placement.getChunkFormat())
         .setAppended(placement.getAppended())

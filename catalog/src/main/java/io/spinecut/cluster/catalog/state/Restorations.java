@@ -70,10 +70,12 @@ public final class Restorations {
     for (Command.Restore.Segment segment : left) {
       Upload upload = uploads.close(uploads.existing(idOf(segment)), Upload.State.COMMITTED);
       Version.Builder original =
-          Version.newBuilder()
-              .setUser(segment.getUser())
-              .setNumber(keepsNumbers ? segment.getNumber() : next)
-              .setCommittedAt(keepsNumbers ? segment.getCommittedAt() : timeline.wallMillis());
+          keepsNumbers
+              ? asSaved(segment)
+              : Version.newBuilder()
+                  .setUser(segment.getUser())
+                  .setNumber(next)
+                  .setCommittedAt(timeline.wallMillis());
       if (segment.getListed()) {
         var _ = documents.add(upload, segment.getCommit(), original);
       } else {
@@ -162,11 +164,7 @@ public final class Restorations {
     Reservation.Builder next = reserved.toBuilder();
     for (Command.Restore.Segment segment : left) {
       Upload upload = uploads.close(uploads.existing(idOf(segment)), Upload.State.COMMITTED);
-      Version.Builder original =
-          Version.newBuilder()
-              .setUser(segment.getUser())
-              .setNumber(segment.getNumber())
-              .setCommittedAt(segment.getCommittedAt());
+      Version.Builder original = asSaved(segment);
       if (!segment.getListed()) {
         documents.addOutlived(upload, segment.getCommit(), original);
         continue;
@@ -212,6 +210,19 @@ public final class Restorations {
                 + " Bring back single documents with --document NAME."
                 + " To go on with a restore that was broken off, name its backup with --backup ID.")
             .formatted(document));
+  }
+
+  private Version.Builder asSaved(Command.Restore.Segment segment) {
+    Version.Builder version =
+        Version.newBuilder()
+            .setUser(segment.getUser())
+            .setNumber(segment.getNumber())
+            .setCommittedAt(segment.getCommittedAt());
+    return timeline.isFormat8()
+        ? version
+            .setAppends(segment.getAppends())
+            .setLastSharedNumber(segment.getLastSharedNumber())
+        : version;
   }
 
   private static String idOf(Command.Restore.Segment segment) {

@@ -26,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Users' changes that reach the catalog late, twice, or at the same moment as another. */
 class PreconditionsTest {
@@ -131,10 +132,10 @@ class PreconditionsTest {
 
   @Test
   void theLastCopyOfAppendsThatSharedAVersionGoesOnlyByForce() {
-    assertThat(append(2).getAppends()).isEqualTo(2);
+    assertThat(append(catalog, 2).getAppends()).isEqualTo(2);
     assertRefused("SHARED_VERSION", () -> withTicket().removeVersion("doc", 3));
-    append(0);
-    append(0);
+    append(catalog, 0);
+    append(catalog, 0);
     withTicket().removeVersion("doc", 5);
     withTicket().removeVersion("doc", 3);
     assertRefused("SHARED_VERSION", () -> withTicket().removeVersion("doc", 4));
@@ -145,7 +146,23 @@ class PreconditionsTest {
     assertThat(versions()).containsExactly(1L);
   }
 
-  private Version append(int joined) {
+  @Test
+  @ExpectedToFail(
+      value = "shared version: a catalog before format 8 didn't count a version's appends",
+      withExceptions = AssertionError.class)
+  void aVersionFromBeforeTheUpgradeTellsThatAppendsShareIt() {
+    var state = new CatalogState(new MemoryStore());
+    Catalog older =
+        InProcessCatalog.create(
+            millis::get, 0, it -> state.apply(it.hasRaiseFormat() ? state.raiseTo(7) : it));
+    registerWorkers(older, 4);
+    ingest(older, "doc");
+    append(older, 2);
+    state.apply(state.raiseTo(CatalogState.FORMAT));
+    assertThat(older.resolve("doc", 0, Duration.ZERO).getAppends()).isEqualTo(2);
+  }
+
+  private static Version append(Catalog catalog, int joined) {
     String base = catalog.resolve("doc", 0, Duration.ZERO).getUploadId();
     List<Command.Joined> others =
         Stream.generate(() -> begin(catalog, "doc", "").getId())
