@@ -26,12 +26,25 @@ Only the last was built. The others were weighed on paper.
 
 A first idea was to make the first error final if the heap had room once the request let go, as queries do. But a bystander and the culprit often fail in the same collection, and a virtual thread has no count of its allocations to tell them apart.
 
-`ExhaustedHeapTest` sends three of five voters a request that takes the heap in one array, bit by bit, and on other threads.
+## What failed
+
+The first version passed a test whose request took the heap in one array, bit by bit, or on other threads. Then limits/06 was run on a build that kept the chunks' reports on the heap again, and a voter was lost in both runs.
+The real request held its memory in one thread while dozens of others waited for workers. The errors struck the network's threads, so the request never let go, no strike was written, and `execv` found no heap to be linked in.
+
+- The canary now refers to a reserve of 1/16 of the heap, 32 MiB at most. So it dies while there is still room.
+- `Concurrency.map`, which all such work goes through, then stops if it holds 500 results. Smaller work is left alone, lest it get a strike.
+- `execv` is linked at the start, and takes no heap.
+
+On the same build the ingest then got its final error after 61 s. Two voters were away, for 13 s and 9 s and never together, and all five counted at the end.
+`ExhaustedHeapTest` now has that kind of request too, and one that never lets go.
+
+Each catalog node pays for the reserve with up to 32 MiB of memory.
 
 ## What is left
 
 - One such request keeps up to two voters away for about ten seconds each. A program that sends new ones without pause can keep three away, and so stall the catalog until it stops. Nothing is lost, and they come back unattended.
 - Work that no request waits for, such as a build or a conversion, gets no strike. It would restart one coordinator after another, a lease apart.
+- A request that never lets go gets no strike either, and its voter restarts after 20 s.
 - A request that is a bystander twice in twelve hours, under the same key or with none, gets the final error wrongly. Nothing records that error, so it can be sent again.
-- A voter whose heap was within a last collection of running out restarts too, though it might have got by.
+- A voter that has touched its reserve restarts, though it might have got by.
 - Other systems than Linux from 5.11 exit after the answer, as before.

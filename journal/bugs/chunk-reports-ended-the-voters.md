@@ -15,7 +15,7 @@
 | Leave them on the workers | no disk here | three more rounds, and a new kind of file to repair and purge |
 | A temporary file | 1.8 GB of disk for minutes | chosen: one class for all five callers, and the same manifest byte for byte |
 
-The first three were weighed on paper.
+The first three were weighed on paper. With 62,000 chunks, 1,100 names and heaps of 2 GB, on four cores and a disk in memory, the ingest took 240 s and the update 184 s, and no node ended. Each of those chunks had 32 of the names. With all names in every chunk, the largest run had 2,552 chunks on heaps of 128 MB.
 
 `MergePlan` searched every run for every range, which is 10^10 searches for a build of terabytes. It now sweeps the runs once. That was found by reading, and wasn't timed. `StoredTableTest` covers its results.
 

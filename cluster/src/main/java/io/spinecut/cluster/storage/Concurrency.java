@@ -1,6 +1,7 @@
 package io.spinecut.cluster.storage;
 
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.HeapCanary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * another node, and holds no lock while it does, so a simulation can choose every interleaving.
  */
 public interface Concurrency {
+  /** A {@link #map} that holds so many results may be what has filled the heap. */
+  int MANY_RESULTS = 500;
+
   /** Starts the work on another thread. */
   <T> Pending<T> fork(Supplier<T> work);
 
@@ -49,6 +53,9 @@ public interface Concurrency {
         () -> {
           try {
             for (int i = next.getAndIncrement(); i < items.size(); i = next.getAndIncrement()) {
+              if (i >= MANY_RESULTS) {
+                HeapCanary.check();
+              }
               results.set(i, work.apply(items.get(i)));
             }
             return true;

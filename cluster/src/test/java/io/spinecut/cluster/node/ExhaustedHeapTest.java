@@ -12,11 +12,14 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -31,7 +34,9 @@ class ExhaustedHeapTest {
   enum Appetite {
     AT_ONCE,
     BIT_BY_BIT,
-    ON_OTHER_THREADS
+    ON_OTHER_THREADS,
+    /** As with a report of each chunk: the threads that fail are not the one that holds it all. */
+    A_RESULT_FOR_EACH_TASK
   }
 
   @TempDir Path dir;
@@ -67,6 +72,27 @@ class ExhaustedHeapTest {
         for (Process process : small.keySet()) {
           process.destroyForcibly().waitFor();
         }
+      }
+    }
+  }
+
+  @Test
+  void aVoterWhoseHeapStaysFullStartsAgainAllTheSame() throws Exception {
+    try (var cluster = new TestCluster(dir, VOTERS)) {
+      cluster.stop("c5");
+      int port = FreePorts.next();
+      var user = new ApiUser(URI.create("http://127.0.0.1:" + port), cluster.adminToken);
+      Process process = launch(cluster.config("c5", Map.of()), port);
+      try {
+        TestCluster.await(() -> countsFiveVoters(user));
+
+        try (var _ = user.begin("POST", "/v1/leaky", "")) {
+          TestCluster.await(() -> hasRestarted("c5"));
+        }
+
+        TestCluster.await(() -> countsFiveVoters(user));
+      } finally {
+        process.destroyForcibly().waitFor();
       }
     }
   }
@@ -135,6 +161,8 @@ class ExhaustedHeapTest {
 
   /** A voter with one more request. */
   static final class Hungry {
+    private static Object[] leaked = {};
+
     private Hungry() {}
 
     public static void main(String[] arguments) {
@@ -147,7 +175,14 @@ class ExhaustedHeapTest {
           Role.WRITE,
           (context, _) ->
               context.result("" + eat(Appetite.valueOf(context.pathParam("appetite")))));
+      routes.add(HandlerType.POST, "/v1/leaky", Role.WRITE, (_, _) -> leak());
       Node.run(NodeConfig.load(Path.of(arguments[0])), routes);
+    }
+
+    private static void leak() {
+      while (true) {
+        leaked = new Object[] {leaked, new byte[100]};
+      }
     }
 
     private static int eat(Appetite appetite) {
@@ -155,7 +190,16 @@ class ExhaustedHeapTest {
         case AT_ONCE -> new long[1 << 28].length;
         case BIT_BY_BIT -> hoard().size();
         case ON_OTHER_THREADS -> Concurrency.system().map(List.of(1, 2), 2, _ -> hoard()).size();
+        case A_RESULT_FOR_EACH_TASK ->
+            Concurrency.system()
+                .map(Collections.nCopies(100_000, 30_000), 32, Hungry::report)
+                .size();
       };
+    }
+
+    private static byte[] report(int bytes) {
+      Concurrency.system().sleep(Duration.ofMillis(5));
+      return new byte[bytes];
     }
 
     private static List<Object> hoard() {

@@ -80,7 +80,7 @@ public final class Heap {
       return work.get();
     } catch (OutOfMemoryError e) {
       WANTED.set(CAPACITY);
-      throw new SpinecutException(SpinecutException.Kind.OVERLOADED, FULL, NEARLY_FULL, e);
+      throw full(e);
     } finally {
       PROMISES.release();
     }
@@ -99,6 +99,10 @@ public final class Heap {
   /** The retryable error of work that found the heap full, through its own fault or another's. */
   public static SpinecutException full() {
     return new SpinecutException(SpinecutException.Kind.OVERLOADED, FULL, NEARLY_FULL);
+  }
+
+  static SpinecutException full(OutOfMemoryError cause) {
+    return new SpinecutException(SpinecutException.Kind.OVERLOADED, FULL, NEARLY_FULL, cause);
   }
 
   public static boolean isFull(SpinecutException error) {
