@@ -1,15 +1,13 @@
-# A stopped build keeps its files after `rm`
+# A stopped build kept its files after `rm`
 
-**Open.** It was found after the release's code was frozen.
+**Found by** `check faults --roll --faults 4`, on 4dac8468. Three minutes after every document was removed, 22 files of two uploads remained: drafts, and sealed chunks without a manifest.
 
-**Found by** `check faults --roll --faults 4`, on 4dac8468.
+**Cause, by reading.** Each was written just before a coordinator stopped, while a projection was due that another coordinator built later. No log names their uploads.
+A build is an upload without a key, to a hidden document. `rm` aborted only the open uploads of the document itself, so a build's ended with its lease, after ten minutes.
 
-**How it showed.** Three minutes after every document was removed, 22 files of two uploads remained: drafts, and sealed chunks without a manifest.
+**Fix.** From catalog format 8, a build's upload is aborted by the command after which it can't commit: the removal of its document or version, a retention, a drop, or the commit of an equal or later build. Nor can such a build begin, which closes the race with `rm`.
+The test is the one that its commit would face, so the two can't drift apart. A running build now also learns sooner that it is doomed.
 
-**Cause, by reading.** Each was written just before a coordinator stopped, while a projection was due that another coordinator built later. So we take them for builds of projections; no log names their uploads.
-A build is an upload without a key, to a hidden document. `rm` aborts the open uploads of the document itself, and `Projections.delete` doesn't abort those of its projections. They end with their lease, after ten minutes.
-A purge does abort them, which would explain why runs with `--operate` pass.
+**Test.** `ProjectionsTest.aBuildThatCannotCommitIsAbortedAtOnce`, in the catalog.
 
-**It can fail `ShortRunTest`,** whose rolling upgrade restarts every coordinator beside builds, and doesn't purge. We haven't seen that.
-
-**The fix would be** to abort a projection's open uploads in the command that deletes its entry.
+**Cost.** One seek among the open uploads for each commit or removal.

@@ -3,6 +3,10 @@ package io.spinecut.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.security.NodeIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -272,12 +276,24 @@ class ClusterProjectionsTest {
   }
 
   private Set<Path> filesOfBuild(String document) {
-    Set<Path> before = Set.copyOf(cluster.heldFiles());
     assertThat(add(document, "/json/_", "user").path("state").asText()).isEqualTo("ready");
-    Set<Path> added =
-        cluster.heldFiles().stream().filter(it -> !before.contains(it)).collect(Collectors.toSet());
-    assertThat(added).isNotEmpty();
-    return added;
+    String upload = uploadOfBuild(document);
+    Set<Path> files =
+        cluster.heldFiles().stream()
+            .filter(it -> it.getName(it.getNameCount() - 2).toString().startsWith(upload))
+            .collect(Collectors.toSet());
+    assertThat(files).isNotEmpty();
+    return files;
+  }
+
+  private String uploadOfBuild(String document) {
+    NodeConfig config = cluster.config("c1", Map.of());
+    try (Channels channels = new Channels(NodeIdentity.load(config.secrets()));
+        Catalog catalog = RemoteCatalog.connect(channels, config.catalogAddresses())) {
+      String upload = catalog.projections(document).getFirst().getBuild().getUploadId();
+      assertThat(upload).isNotEmpty();
+      return upload;
+    }
   }
 
   private static void delete(Path file) {

@@ -20,15 +20,19 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whatever the form, the function and the data, a projection answers as its source, or not. */
 class DirtyProjectionsTest {
-  /** The others are the planner's own. */
+  /** The parser spells {@code sort} out, and names with spaces are the planner's own. */
   private static final List<String> FUNCTIONS =
-      Library.names().stream().filter(it -> !it.contains(" ")).toList();
+      Stream.concat(Library.names().stream(), Stream.of("sort"))
+          .filter(it -> !it.contains(" "))
+          .sorted()
+          .toList();
 
   @Test
   void randomQueriesGetTheSourcesAnswersErrorsAndHints() {
@@ -37,7 +41,7 @@ class DirtyProjectionsTest {
     AtomicInteger asked = new AtomicInteger();
     AtomicInteger served = new AtomicInteger();
     Seeds.forCases(
-        2_000,
+        4_000,
         seed -> {
           var cases = new DirtyCases(seed, calls);
           for (int left = Cases.QUERIES; left > 0; left--) {
