@@ -91,7 +91,7 @@ public final class RewrittenChunks {
 
   /** Keeps the chunks from retention, and forgets those that are gone. Call it often. */
   public void hold(Catalog catalog) {
-    for (Version owner : owners.values()) {
+    for (Version owner : List.copyOf(owners.values())) {
       try {
         catalog.hold(owner, HOLD);
       } catch (SpinecutException e) {
