@@ -11,3 +11,5 @@
 **Test.** `BackupStoreTest`. Only the tester's script has a really wrong clock.
 
 **Cost.** A PUT that will be refused sends its body first.
+
+The tester's script for the expired token now ends with "cannot tell": it refuses only in answer to `Expect`. With `--control` it refuses after the body, and the backup succeeded after five refusals.

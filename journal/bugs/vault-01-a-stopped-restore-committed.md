@@ -11,3 +11,5 @@
 **Test.** `BackupJobsTest`, `JobTest`, `ClusterBackupTest.noCopyOfARestoreCommits…`, and the checker's `Restorer`.
 
 **Cost.** One catalog write a second for each running job, and one record for each key, for ever. A restore of one document needs some milliseconds without an append to it, and tries until it gets them.
+
+The checker's `Restorer`, run on the jars of 0.6.0 with two faults, reported 9 violations in one run, the first being 4 rows of 6 that were acknowledged. With the fix the same run passed.
