@@ -17,4 +17,11 @@ A stamp's four decimals had room for two more ranges of codes: a time in a named
 
 A wrong guess: that no offset has 1,000 minutes. Written offsets go up to 18 hours, and the test of damaged dates showed the overlap at once.
 
-**What remains.** On the day of a change, `xs:dateTime` of the day uses the row's own offset, which can be an hour from the true midnight, as in 0.6.0.
+## What a tester found in the first version
+
+| Showed as | Cause | Now |
+|---|---|---|
+| On the day of a change, a group's day began after its own first row, and listing a user's distinct days failed | The day kept each row's own offset, so it had two codes | A time's code also says how the offset has changed since midnight, so a day has one code and its true midnight. Offsets in quarter hours and ten sizes of change fit the 2,000 codes that were left |
+| A local day never equalled the same day written with `+02:00`, in silence. 0.6.0 had matched them | That date is an instant, two hours earlier | A `TYPE_ERROR` with the rewrite, in comparisons, joins, differences and `deep-equal`. Comparing by the day would have needed each side's keys to know the other side |
+
+**What remains.** A time that is shifted by a duration keeps its offset, as in the standard, so adjust it after the shift.

@@ -22,3 +22,7 @@ let $s := /json/_ for $x at $i in $s return sum($s[position() <= $i]/xs:dayTimeD
 let $s := /json/_ for $x at $i in $s return avg(subsequence($s, $i, 2)/xs:dayTimeDuration(term)) (: => P4D; P5D; P3D :)
 for tumbling window $w in /json/_ start at $i when $i mod 2 = 1 return [sum(for $y in $w return xs:dayTimeDuration($y/term)), avg($w/xs:dayTimeDuration(length))] (: => P8D, PT35M30S; P3D, PT7M54S :)
 for tumbling window $w in /json/_ start at $i when $i mod 2 = 1 return [max(for $y in $w return string($y/id)), min($w/upper-case(id)), max($w/n)] (: => b, A, 50; d, C, 20 :)
+count(/json/_[id != 'a' and id != 'd' and state != 'N/A']) (: => 2 :)
+count(/json/_[id = 'b'][depth = 'N/A']) (: => error MISLEADING_STRING :)
+for tumbling window $w in /json/_/string(id) start at $i when $i mod 2 = 1 return max($w) (: => b; d :)
+for $r in /json/_ order by edit-distance($r/name, 'Mart') empty greatest return string($r/id) (: => a; b; c; d :)

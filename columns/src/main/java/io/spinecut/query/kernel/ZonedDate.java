@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 
 /**
  * A date, perhaps with a time, and the zone that it was written in. No zone counts as UTC.
@@ -14,8 +15,8 @@ import java.time.format.DateTimeFormatter;
  * the order of their instants. UTC has the code 0, so that its stamps are plain instants.
  *
  * <p>A time that was moved to a named zone has a code of its own, since its day is one day also
- * when the offset changes in it. Such a <i>local day</i> has no zone. Its code keeps the offset
- * only for {@link #atMidnight}.
+ * when the offset changes in it. Such a <i>local day</i> has no zone. Its code keeps the offset of
+ * its midnight, only for {@link #atMidnight}.
  *
  * @param instant seconds since 1970 began in UTC
  * @param offset minutes east of UTC
@@ -40,6 +41,15 @@ public record ZonedDate(BigDecimal instant, int offset, boolean hasZone) {
 
   private static final int FIRST_LOCAL_DAY = FIRST_NAMED + NAMED;
 
+  /** From here, a code has an offset in quarter hours, and how that has changed since midnight. */
+  private static final int FIRST_CHANGED = FIRST_LOCAL_DAY + NAMED;
+
+  private static final int QUARTER = 15;
+  private static final int MOST_QUARTERS = 64;
+
+  /** The minutes by which clocks are put forward or back. */
+  private static final int[] CHANGES = {-120, -60, -40, -30, -20, 20, 30, 40, 60, 120};
+
   private static final BigDecimal DAY = BigDecimal.valueOf(86_400);
 
   public static ZonedDate ofStamp(BigDecimal stamp, int places) {
@@ -59,28 +69,40 @@ public record ZonedDate(BigDecimal instant, int offset, boolean hasZone) {
 
   /** The minutes east of UTC that a code stands for. */
   public static long offsetOf(long code) {
-    return code <= NO_ZONE || code >= FIRST_LOCAL_DAY
-        ? 0
-        : code - OFFSET_BIAS - (code >= FIRST_NAMED ? NAMED : 0);
+    if (code >= FIRST_CHANGED) {
+      return ((code - FIRST_CHANGED) / CHANGES.length - MOST_QUARTERS) * QUARTER;
+    }
+    return hasZone(code) && code != 0 ? code - OFFSET_BIAS - (code >= FIRST_NAMED ? NAMED : 0) : 0;
   }
 
   public static boolean hasZone(long code) {
-    return code != NO_ZONE && code < FIRST_LOCAL_DAY;
+    return code != NO_ZONE && !isLocalDay(code);
   }
 
-  /** The code of a named zone while it has an offset. */
-  public static int namedCode(int offset) {
-    return offset + OFFSET_BIAS + NAMED;
+  public static boolean isLocalDay(long code) {
+    return code >= FIRST_LOCAL_DAY && code < FIRST_CHANGED;
+  }
+
+  /** The code of a time in a named zone, given its offset and the one with which its day began. */
+  public static int namedCode(int offset, int atMidnight) {
+    int change = Arrays.binarySearch(CHANGES, offset - atMidnight);
+    return change < 0 || offset % QUARTER != 0
+        ? offset + OFFSET_BIAS + NAMED
+        : FIRST_CHANGED + (offset / QUARTER + MOST_QUARTERS) * CHANGES.length + change;
   }
 
   /** The code of a time's day. */
   public static long codeOfDay(long code) {
+    if (code >= FIRST_CHANGED) {
+      long atMidnight = offsetOf(code) - CHANGES[(int) ((code - FIRST_CHANGED) % CHANGES.length)];
+      return atMidnight + OFFSET_BIAS + 2 * NAMED;
+    }
     return code >= FIRST_NAMED ? code + NAMED : code;
   }
 
   /** The code of a day's first moment. */
   public static long codeOfMidnight(long code) {
-    return code >= FIRST_LOCAL_DAY ? code - NAMED : code;
+    return isLocalDay(code) ? code - NAMED : code;
   }
 
   /** The stamp of a time's day. */

@@ -211,17 +211,16 @@ public record RangeLoop(
 
   /** Whether {@code min} and {@code max} of the body are sure to be no strings or Booleans. */
   public boolean givesNoText() {
-    return givesNoText(body, item);
+    return givesNoText(body);
   }
 
-  private static boolean givesNoText(Expr expr, String item) {
+  private static boolean givesNoText(Expr expr) {
     return switch (expr) {
       case Expr.Step _ -> true;
-      case Expr.Variable(_, String name) -> name.equals(item);
-      case Expr.Filter filter -> givesNoText(filter.base(), item);
-      case Expr.Path path -> givesNoText(path.right(), item);
-      case Expr.SimpleMap map -> givesNoText(map.right(), item);
-      case Expr.Flwor flwor -> givesNoText(flwor.result(), item);
+      case Expr.Filter filter -> givesNoText(filter.base());
+      case Expr.Path path -> givesNoText(path.right());
+      case Expr.SimpleMap map -> givesNoText(map.right());
+      case Expr.Flwor flwor -> givesNoText(flwor.result());
       case Expr.Call(_, String name, _) ->
           givesValues(expr) && !name.matches("string|data|min|max|xs:string|xs:boolean");
       default -> givesValues(expr) && !(expr instanceof Expr.Parameter);

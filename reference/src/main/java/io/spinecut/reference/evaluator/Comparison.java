@@ -26,6 +26,7 @@ record Comparison(Relation relation) {
   }
 
   private boolean ofTyped(Object left, Object right) {
+    Moment.refuseDayBesideOffset(left, right);
     int order = Values.order(left, right);
     return left instanceof Special || right instanceof Special
         ? relation == Relation.NOT_EQUAL

@@ -16,6 +16,9 @@ final class Likeness {
   private Likeness() {}
 
   static boolean areDeepEqual(List<Object> left, List<Object> right) {
+    if (left.size() == 1 && right.size() == 1) {
+      Moment.refuseDayBesideOffset(left.getFirst(), right.getFirst());
+    }
     return shapes(left).equals(shapes(right));
   }
 

@@ -21,11 +21,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * A date, or a date and time, as it was written. With no time zone it counts as UTC.
  *
- * @param isNamed whether a named zone gave the offset. A day then has it only for its first moment
+ * @param atMidnight null unless a named zone gave the offset, and then the one with which that day
+ *     began
  */
-record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime, boolean isNamed) {
+record Moment(
+    LocalDateTime local,
+    @Nullable ZoneOffset zone,
+    boolean hasTime,
+    @Nullable ZoneOffset atMidnight) {
   Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
-    this(local, zone, hasTime, false);
+    this(local, zone, hasTime, null);
+  }
+
+  boolean isNamed() {
+    return atMidnight != null;
   }
 
   /**
@@ -35,7 +44,9 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime, b
   private static final Comparator<Moment> ORDER_AS_SHOWN =
       Comparator.comparing(Moment::start)
           .thenComparing(Moment::isNamed)
-          .thenComparing(moment -> moment.isNamed || !ZoneOffset.UTC.equals(moment.zone))
+          .thenComparing(
+              moment -> moment.isNamed() && !Objects.equals(moment.atMidnight, moment.zone))
+          .thenComparing(moment -> moment.isNamed() || !ZoneOffset.UTC.equals(moment.zone))
           .thenComparing(moment -> moment.zone != null)
           .thenComparingInt(moment -> moment.zone == null ? 0 : moment.zone.getTotalSeconds());
 
@@ -51,12 +62,7 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime, b
     if (!(atom instanceof Moment) && found.filter(it -> it.hasTime != hasTime).isPresent()) {
       throw malformed(atom);
     }
-    return found.map(it ->
-        new Moment(
-            hasTime ? it.local : it.local.truncatedTo(ChronoUnit.DAYS),
-            it.zone,
-            hasTime,
-            it.isNamed));
+    return found.map(it -> hasTime ? new Moment(it.local, it.zone, true, it.atMidnight) : it.day());
   }
 
   /** A date, or a text that spells one with or without a time. */
@@ -117,15 +123,37 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime, b
     return local.toInstant(Objects.requireNonNullElse(zone, ZoneOffset.UTC));
   }
 
+  private Moment day() {
+    return new Moment(
+        local.truncatedTo(ChronoUnit.DAYS), isNamed() ? atMidnight : zone, false, atMidnight);
+  }
+
+  private boolean isLocalDay() {
+    return isNamed() && !hasTime;
+  }
+
+  /** Of two atoms that are compared or subtracted. */
+  static void refuseDayBesideOffset(Object left, Object right) {
+    if (left instanceof Moment a
+        && right instanceof Moment b
+        && !a.hasTime
+        && !b.hasTime
+        && a.isLocalDay() != b.isLocalDay()
+        && (a.isLocalDay() ? b : a).zone instanceof ZoneOffset offset
+        && !offset.equals(ZoneOffset.UTC)) {
+      throw Values.typeError("a local day beside a date with an offset");
+    }
+  }
+
   /** A day in a named zone is the local day, which has no zone. */
   Moment asWritten() {
-    return isNamed && !hasTime ? new Moment(local, null, false) : this;
+    return isLocalDay() ? new Moment(local, null, false) : this;
   }
 
   /** A date's first moment, as it is written. */
   Moment withTime() {
     Moment written = asWritten();
-    return new Moment(local, written.zone, true, written.isNamed);
+    return new Moment(local, written.zone, true, written.atMidnight);
   }
 
   /** The value of a function such as {@code year-from-date}, or of {@code to-unix-time}. */
@@ -153,20 +181,20 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime, b
             : local
                 .plusSeconds(amount.longValue())
                 .plusNanos(amount.remainder(BigDecimal.ONE).movePointRight(9).longValueExact());
-    return at(later, zone, isNamed);
+    return at(later, zone, atMidnight);
   }
 
   /** For a zone that is a duration, a name or null for none. Nothing, if the name is empty. */
   Optional<Moment> inZone(@Nullable Object target) {
     if (target == null) {
-      return Optional.of(at(local, null, false));
+      return Optional.of(at(local, null, null));
     }
     if (target instanceof Period period) {
       if (period.amount().abs().compareTo(BigDecimal.valueOf(14 * 3600)) > 0
           || period.part("seconds-from-duration").signum() != 0) {
         throw SpinecutException.invalid("BAD_TIME_ZONE", period + " is no offset");
       }
-      return Optional.of(at(ZoneOffset.ofTotalSeconds(period.amount().intValueExact()), false));
+      return Optional.of(at(ZoneOffset.ofTotalSeconds(period.amount().intValueExact()), null));
     }
     String name = Functions.scalarText(target);
     if (name.isEmpty()) {
@@ -177,18 +205,25 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime, b
     }
     ZoneRules rules = ZoneId.of(name).getRules();
     ZoneOffset exact = zone == null ? rules.getOffset(local) : rules.getOffset(start());
-    return Optional.of(at(ZoneOffset.ofTotalSeconds(exact.getTotalSeconds() / 60 * 60), true));
+    ZoneOffset offset = inMinutes(exact);
+    LocalDateTime clock = zone == null ? local : LocalDateTime.ofInstant(start(), offset);
+    return Optional.of(at(offset, inMinutes(rules.getOffset(clock.truncatedTo(ChronoUnit.DAYS)))));
   }
 
-  private Moment at(ZoneOffset offset, boolean named) {
+  private static ZoneOffset inMinutes(ZoneOffset exact) {
+    return ZoneOffset.ofTotalSeconds(exact.getTotalSeconds() / 60 * 60);
+  }
+
+  private Moment at(ZoneOffset offset, @Nullable ZoneOffset named) {
     return at(zone == null ? local : LocalDateTime.ofInstant(start(), offset), offset, named);
   }
 
-  private Moment at(LocalDateTime clock, @Nullable ZoneOffset offset, boolean named) {
+  private Moment at(LocalDateTime clock, @Nullable ZoneOffset offset, @Nullable ZoneOffset named) {
     if (clock.getYear() < 0 || clock.getYear() > 9999) {
       throw outOfRange();
     }
-    return new Moment(hasTime ? clock : clock.truncatedTo(ChronoUnit.DAYS), offset, hasTime, named);
+    Moment time = new Moment(clock, offset, true, named);
+    return hasTime ? time : time.day();
   }
 
   private static SpinecutException outOfRange() {

@@ -90,6 +90,7 @@ record Period(BigDecimal amount, boolean isMonths) {
         && right instanceof Moment b
         && subtracts
         && a.hasTime() == b.hasTime()) {
+      Moment.refuseDayBesideOffset(a, b);
       return of(Duration.between(b.start(), a.start()));
     }
     if (left instanceof Period a && right instanceof Period b && a.isMonths == b.isMonths) {

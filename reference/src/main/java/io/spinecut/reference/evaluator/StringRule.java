@@ -1,5 +1,6 @@
 package io.spinecut.reference.evaluator;
 
+import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.error.SpinecutException;
@@ -219,11 +220,21 @@ final class StringRule {
         .anyMatch(it -> literals.contains(it) && PLACEHOLDER.matcher((String) it).matches());
   }
 
+  /** Whether one is a null under a name that has numbers or Booleans, and no string. */
   private static boolean areTypedOrNull(List<Untyped> values) {
-    Set<JsonType> types = values.stream().map(Untyped::type).collect(Collectors.toSet());
-    return types.contains(JsonType.NULL)
-        && !Collections.disjoint(types, List.of(JsonType.NUMBER, JsonType.BOOLEAN))
-        && Collections.disjoint(types, List.of(JsonType.STRING, JsonType.NONE));
+    return values.stream()
+        .filter(it -> it.type() == JsonType.NULL)
+        .map(it -> typesOfItsName(it.node()))
+        .anyMatch(types ->
+            !types.contains(JsonType.STRING)
+                && !Collections.disjoint(types, List.of(JsonType.NUMBER, JsonType.BOOLEAN)));
+  }
+
+  private static Set<JsonType> typesOfItsName(TreeNode node) {
+    return node.root().along(Axis.DESCENDANT).stream()
+        .filter(it -> it.name.equals(node.name))
+        .map(it -> it.jsonType)
+        .collect(Collectors.toSet());
   }
 
   private void noteLiterals(Use use, List<Object> atoms, List<Object> others) {

@@ -19,6 +19,7 @@ import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Dates;
 import io.spinecut.query.lower.value.Durations;
+import io.spinecut.query.lower.value.LocalDays;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import java.math.BigDecimal;
@@ -102,6 +103,7 @@ final class DateArithmetic {
       return shift(context, right, a, first);
     }
     if (first.isDate() && first == second && operator == SUBTRACT) {
+      LocalDays.refuseBesideOffsets(context, left, right);
       return Durations.of(
           Dates.instant(context, left).minus(Dates.instant(context, right)), Unit.SECONDS);
     }

@@ -12,6 +12,7 @@ import io.spinecut.query.lower.value.Atom.Unit;
 import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Dates;
+import io.spinecut.query.lower.value.LocalDays;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Tracking;
@@ -55,7 +56,7 @@ final class DateFunctions {
     library.addOfAtoms(
         "format-dateTime", 2, 5, (context, both) -> format(context, both, Unit.DATE_TIME));
     add(library, "seconds-from-dateTime", DateFunctions::secondsOfMinute);
-    add(library, "to-unix-time", (context, atom) -> Numeric.of(Dates.unixTime(context, atom)));
+    add(library, "to-unix-time", (context, atom) -> Numeric.of(LocalDays.unixTime(context, atom)));
     add(library, "from-unix-time", DateFunctions::fromUnixTime);
     DateArithmetic.register(library);
     TimeZones.register(library);
@@ -167,7 +168,7 @@ final class DateFunctions {
     Atom place = arguments.getLast();
     return place.equals(Atoms.ABSENT)
         ? date
-        : TimeZones.toNamed(context, Dates.momentAsWritten(context, date), place);
+        : TimeZones.toNamed(context, LocalDays.momentAsWritten(context, date), place);
   }
 
   private static boolean isAbsentOr(Atom atom, String pattern) {

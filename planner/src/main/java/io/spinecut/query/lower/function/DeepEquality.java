@@ -13,6 +13,7 @@ import io.spinecut.query.lower.value.Coercions;
 import io.spinecut.query.lower.value.Comparisons;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Dates;
+import io.spinecut.query.lower.value.LocalDays;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.NodeSets;
 import io.spinecut.query.lower.value.Sequences;
@@ -32,6 +33,9 @@ final class DeepEquality {
   private DeepEquality() {}
 
   static Value test(Context context, List<Value> both) {
+    if (both.stream().allMatch(Atom.class::isInstance)) {
+      LocalDays.refuseBesideOffsets(context, both.getFirst(), both.getLast());
+    }
     return Truth.of(
         Comparisons.general(
             context,

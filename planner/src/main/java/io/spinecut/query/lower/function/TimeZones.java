@@ -17,6 +17,7 @@ import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Dates;
 import io.spinecut.query.lower.value.Durations;
+import io.spinecut.query.lower.value.LocalDays;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.RowFunctions;
@@ -97,7 +98,7 @@ public final class TimeZones {
               + " write xs:date(adjust-dateTime-to-timezone(t, 'Europe/Paris'))");
     }
     Numeric time =
-        Dates.momentAsWritten(
+        LocalDays.momentAsWritten(
             context, Dates.isDate(given) ? given : Dates.cast(context, given, unit));
     Atom zone = arguments.size() == 1 ? Durations.of(Amounts.ZERO, Unit.SECONDS) : arguments.get(1);
     Numeric moved;
@@ -149,28 +150,30 @@ public final class TimeZones {
     Text name = Atoms.text(zone);
     Amounts instants = Dates.instant(context, time);
     Mask hasZone = Dates.hasZone(time);
-    Amounts offset;
+    Amounts codes;
     if (name.constant() instanceof Constant<String> constant
         && constant.map("is a zone", Known.NAMES::contains).decide()) {
       String id = constant.decide();
       ZoneRules rules = ZoneId.of(id).getRules();
-      offset =
+      codes =
           instants
-              .ofFloor("offset in " + id, Dates.DAY, it -> offsetAt(rules, it, true))
+              .ofFloor("code in " + id, Dates.ZONE_CODES, it -> codeAt(rules, it, true))
               .where(hasZone)
               .orElse(
                   instants
                       .ofFloor(
-                          "offset of a clock in " + id, Dates.DAY, it -> offsetAt(rules, it, false))
+                          "code of a clock in " + id,
+                          Dates.ZONE_CODES,
+                          it -> codeAt(rules, it, false))
                       .where(hasZone.not()));
     } else {
-      offset = offsetsByRow(context, time, name);
+      codes = codesByRow(context, time, name);
     }
-    return new Numeric(
-        Dates.withNamedZone(instantsAt(context, time, offset), offset), Mask.NONE, Unit.DATE_TIME);
+    Amounts stamps = Dates.withCodes(instantsAt(context, time, Dates.offsets(codes)), codes);
+    return new Numeric(stamps, Mask.NONE, Unit.DATE_TIME);
   }
 
-  private static Amounts offsetsByRow(Context context, Numeric time, Text name) {
+  private static Amounts codesByRow(Context context, Numeric time, Text name) {
     Context present = context.where(time.present());
     var whole = name.whole(present);
     Atoms.refuseValue(
@@ -186,7 +189,7 @@ public final class TimeZones {
     Mask rows = context.candidates(time.isConstant() && name.isConstant()).and(time.present());
     return Amounts.of(
         RowFunctions.number(
-            "offset in a zone",
+            "code in a zone",
             rows.operator(),
             List.of(time.amounts().operator(), whole),
             row -> {
@@ -196,8 +199,15 @@ public final class TimeZones {
               }
               ZonedDate date = ZonedDate.ofStamp(stamp, ZonedDate.TIME_PLACES);
               long second = date.instant().setScale(0, RoundingMode.FLOOR).longValue();
-              return BigDecimal.valueOf(offsetAt(ZoneId.of(id).getRules(), second, date.hasZone()));
+              return BigDecimal.valueOf(codeAt(ZoneId.of(id).getRules(), second, date.hasZone()));
             }));
+  }
+
+  private static long codeAt(ZoneRules rules, long second, boolean isInstant) {
+    long offset = offsetAt(rules, second, isInstant);
+    long local = isInstant ? second + offset : second;
+    long atMidnight = offsetAt(rules, local - Math.floorMod(local, Dates.DAY), false);
+    return ZonedDate.namedCode((int) (offset / 60), (int) (atMidnight / 60));
   }
 
   /**

@@ -34,8 +34,11 @@ public final class Comparisons {
 
   /** A value comparison, which is empty if a side is. */
   public static Atom value(Context context, Relation relation, Value left, Value right) {
-    Value first = Dates.comparable(context, Sequences.atomize(context, left));
-    Value second = Dates.comparable(context, Sequences.atomize(context, right));
+    Value ofLeft = Sequences.atomize(context, left);
+    Value ofRight = Sequences.atomize(context, right);
+    LocalDays.refuseBesideOffsets(context, ofLeft, ofRight);
+    Value first = Dates.comparable(context, ofLeft);
+    Value second = Dates.comparable(context, ofRight);
     Singles.requireOperands(context, first, second);
     Mask holds =
         ValueComparison.of(
@@ -72,11 +75,14 @@ public final class Comparisons {
   }
 
   public static Mask general(Context context, Relation relation, Value left, Value right) {
+    Value ofLeft = pool(Sequences.atomize(context, left));
+    Value ofRight = pool(Sequences.atomize(context, right));
+    LocalDays.refuseBesideOffsets(context, ofLeft, ofRight);
     return ValueComparison.of(
         context,
         relation,
-        Dates.comparable(context, pool(Sequences.atomize(context, left))),
-        Dates.comparable(context, pool(Sequences.atomize(context, right))),
+        Dates.comparable(context, ofLeft),
+        Dates.comparable(context, ofRight),
         (first, second) -> sequences(context, relation, first, second));
   }
 

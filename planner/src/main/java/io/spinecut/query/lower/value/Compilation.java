@@ -1,6 +1,7 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Refusal;
@@ -81,6 +82,7 @@ public final class Compilation {
   private final ExactChecks exactChecks;
   private final boolean expanded;
   private final boolean namesDocuments;
+  private final boolean adjustsZones;
   private final List<Output.Check> checks = new ArrayList<>();
   private boolean lacksRows;
   private boolean gathersByKey;
@@ -119,6 +121,11 @@ public final class Compilation {
       boolean expanded,
       Program plan) {
     this.namesDocuments = plan.namesDocuments();
+    this.adjustsZones =
+        plan.contains(it ->
+            it instanceof Expr.Call call
+                && call.name().startsWith("adjust-date")
+                && call.arguments().size() == 2);
     this.exactChecks = exactChecks;
     this.arguments = arguments;
     this.profile = expanded ? new ExpandedProfile(profile) : profile;
@@ -337,6 +344,11 @@ public final class Compilation {
       checks.subList(kept, checks.size()).clear();
       isTrying = before;
     }
+  }
+
+  /** Whether the query may have {@link LocalDays}. */
+  boolean adjustsZones() {
+    return adjustsZones;
   }
 
   /** Whether any sequence has been gathered by key. */

@@ -40,7 +40,7 @@ public final class Dates {
   public static final long LARGEST_YEAR = 10_000;
   public static final long LARGEST_SECOND = LARGEST_YEAR * 366 * DAY;
 
-  private static final long ZONE_CODES = Math.powExact(10L, ZonedDate.ZONE_PLACES);
+  public static final long ZONE_CODES = Math.powExact(10L, ZonedDate.ZONE_PLACES);
 
   private Dates() {}
 
@@ -65,47 +65,6 @@ public final class Dates {
             Unit.DATE_TIME);
   }
 
-  /** The same to be moved to another zone, where a local day is only what it prints as. */
-  public static Numeric momentAsWritten(Context context, Atom atom) {
-    if (!(atom instanceof Numeric(Amounts stamps, Mask nan, Unit unit)
-        && mayBeLocalDay(stamps, unit))) {
-      return moment(context, atom);
-    }
-    Amounts codes =
-        zones(stamps, unit)
-            .ofFloor(
-                "written zone",
-                ZONE_CODES,
-                it -> ZonedDate.hasZone(it) ? it : ZonedDate.code(0, false));
-    Amounts shift = Amounts.of(BigDecimal.ONE.movePointLeft(ZonedDate.ZONE_PLACES));
-    return moment(
-        context,
-        new Numeric(
-            instants(stamps, unit).plus(codes.both(Arithmetic::multiply, shift)), nan, unit));
-  }
-
-  /** The seconds since 1970 of a date's first moment, which for a local day is in its zone. */
-  public static Amounts unixTime(Context context, Atom atom) {
-    Amounts instants = instant(context, atom);
-    if (!(atom instanceof Numeric(Amounts stamps, _, Unit unit) && mayBeLocalDay(stamps, unit))) {
-      return instants;
-    }
-    return instants.minus(
-        zones(stamps, unit)
-            .ofFloor(
-                "offset of a local day",
-                DAY,
-                it ->
-                    ZonedDate.hasZone(it)
-                        ? 0
-                        : 60 * ZonedDate.offsetOf(ZonedDate.codeOfMidnight(it))));
-  }
-
-  /** No date that is read from a text is one. */
-  private static boolean mayBeLocalDay(Amounts stamps, Unit unit) {
-    return unit == Unit.DATE && reread(stamps, Kind.ZONE) == null;
-  }
-
   public static Mask hasZone(Numeric date) {
     return zones(date.amounts(), date.unit())
         .ofFloor("has a zone", 1, code -> ZonedDate.hasZone(code) ? 1 : 0)
@@ -120,20 +79,13 @@ public final class Dates {
             "zone of an offset", ZONE_CODES, it -> ZonedDate.code((int) (it / 60), true)));
   }
 
-  /** The same where a named zone has those offsets. */
-  public static Amounts withNamedZone(Amounts instants, Amounts offsets) {
-    return withCodes(
-        instants,
-        offsets.ofFloor(
-            "named zone at an offset", ZONE_CODES, it -> ZonedDate.namedCode((int) (it / 60))));
-  }
-
   /** The same for the seconds on a clock that is in no zone. */
   public static Amounts withoutZone(Amounts local) {
     return withCodes(local, Amounts.of(ZonedDate.code(0, false)));
   }
 
-  private static Amounts withCodes(Amounts instants, Amounts codes) {
+  /** The same with the codes of their zones. */
+  public static Amounts withCodes(Amounts instants, Amounts codes) {
     BigDecimal shift = BigDecimal.ONE.movePointLeft(ZonedDate.TIME_PLACES + ZonedDate.ZONE_PLACES);
     return instants.plus(codes.both(Arithmetic::multiply, Amounts.of(shift)));
   }
@@ -291,7 +243,7 @@ public final class Dates {
   }
 
   /** The code of each stamp's zone. */
-  private static Amounts zones(Amounts stamps, Unit unit) {
+  static Amounts zones(Amounts stamps, Unit unit) {
     if (reread(stamps, Kind.ZONE) instanceof Amounts codes) {
       return codes;
     }
@@ -302,8 +254,8 @@ public final class Dates {
         .ofFloor("zone", ZONE_CODES, code -> code);
   }
 
-  /** In seconds. */
-  private static Amounts offsets(Amounts zones) {
+  /** In seconds, from the codes of zones. */
+  public static Amounts offsets(Amounts zones) {
     return zones.ofFloor("offset", DAY, code -> 60 * ZonedDate.offsetOf(code));
   }
 

@@ -87,8 +87,14 @@ public final class Equijoin {
 
   /** Adds {@code own = other}, or unless it is {@code general}, {@code own eq other}. */
   public void on(Value own, Value other, boolean general) {
-    Value ofLeft = atoms(left, own, general);
-    Value ofRight = atoms(right, other, general);
+    Value ownAtoms = Sequences.atomize(left, own);
+    Value ofLeft = comparable(left, ownAtoms, general);
+    Value otherAtoms = Sequences.atomize(right, other);
+    Value ofRight = comparable(right, otherAtoms, general);
+    LocalDays.refuseBesideOffsets(
+        Context.outermost(left.compilation()),
+        new Value.Table(left, List.of(), ownAtoms),
+        new Value.Table(right, List.of(), otherAtoms));
     Cases first = new Cases(ofLeft, new ArrayList<>());
     Cases second = new Cases(ofRight, new ArrayList<>());
     int checks = left.compilation().checkCount();
@@ -111,8 +117,8 @@ public final class Equijoin {
     rights.add(second);
   }
 
-  private static Value atoms(Context rows, Value value, boolean general) {
-    Value atoms = Dates.comparable(rows, Sequences.atomize(rows, value));
+  private static Value comparable(Context rows, Value given, boolean general) {
+    Value atoms = Dates.comparable(rows, given);
     if (!general) {
       Singles.requireAtMostOne(rows, atoms);
     }

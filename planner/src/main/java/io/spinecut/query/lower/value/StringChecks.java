@@ -121,7 +121,9 @@ public final class StringChecks {
 
   /** For an equality with strings, of which those in the query may be words such as N/A. */
   static void ofMissingWords(Context context, Value nodes, Value strings) {
-    if (!mayBe(nodes, NULL) || !mayBe(nodes, NUMBER, BOOLEAN)) {
+    if (!mayBe(nodes, NULL)
+        || !mayBe(nodes, NUMBER, BOOLEAN)
+        || mayBe(nodes, STRING, JsonType.NONE)) {
       return;
     }
     for (Value leaf : ItemTypes.leaves(strings).toList()) {
@@ -130,20 +132,12 @@ public final class StringChecks {
           && literal.map("is a missing word", StringKind::isMissingWord).decide()) {
         Context beside = context.where(Sequences.exists(context, strings));
         List<StringSurvey> nulls = survey(beside, nodes, Aim.NUMBERS, NO_FORM, NULL);
-        List<StringSurvey> typed = survey(beside, nodes, Aim.NUMBERS, NO_FORM, NUMBER, BOOLEAN);
-        List<StringSurvey> texts =
-            survey(beside, nodes, Aim.NUMBERS, NO_FORM, STRING, JsonType.NONE);
         check(
             context,
-            List.of("missing word", typed.size(), literal),
+            List.of("missing word", literal),
             nulls,
-            Stream.concat(typed.stream(), texts.stream()).toList(),
-            frame ->
-                StringVerdicts.onMissingWord(
-                    found(frame, nulls),
-                    found(frame, typed),
-                    found(frame, texts),
-                    literal.in(frame)));
+            List.of(),
+            frame -> StringVerdicts.onMissingWord(found(frame, nulls), literal.in(frame)));
         return;
       }
     }

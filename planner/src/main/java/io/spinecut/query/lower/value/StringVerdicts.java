@@ -419,21 +419,27 @@ final class StringVerdicts {
 
   private static String durations(List<Sighting> values, String also) {
     boolean hasMonths = values.stream().anyMatch(it -> it.text().matches("[^T]*[YM].*"));
-    return ("durations would be ordered as text, where 'PT9M' comes after 'PT1H': write %2$s(%1$s)%3$s"
+    boolean hasDays = values.stream().anyMatch(it -> it.text().matches(".*[DT].*"));
+    boolean hasWeeks = values.stream().anyMatch(it -> it.text().contains("W"));
+    String rewrite =
+        hasWeeks || (hasMonths && hasDays)
+            ? "no cast takes weeks, or months beside days, so give each its length, as in"
+                + " if (%1$s = 'P2W') then 14 else ..."
+            : "write "
+                + (hasMonths ? "xs:yearMonthDuration" : "xs:dayTimeDuration")
+                + "(%1$s)"
+                + also;
+    return ("durations would be ordered as text, where 'PT9M' comes after 'PT1H': "
+                + rewrite
                 + AS_TEXT)
-            .formatted(
-                name(values.getFirst()),
-                hasMonths ? "xs:yearMonthDuration" : "xs:dayTimeDuration",
-                also)
+            .formatted(name(values.getFirst()))
         + found(values);
   }
 
   /** Where no value is a string, a table has stored such a word as null. */
-  static Optional<String> onMissingWord(
-      Sightings nulls, Sightings typed, Sightings strings, String word) {
+  static Optional<String> onMissingWord(Sightings nulls, String word) {
     return nulls.all().stream()
         .findFirst()
-        .filter(_ -> !typed.all().isEmpty() && strings.all().isEmpty())
         .map(value ->
             "no value is a string, so none is '%s', and a missing one is null: write json-type(%s) = 'null', or exists(%2$s otherwise ()) for the others"
                 .formatted(Compilation.quoted(word), name(value)));
