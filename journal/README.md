@@ -21,6 +21,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 
 ## The language
 
+- [A day in a named zone](days-in-named-zones.md)
 - [Corner rules of the language and the formats](rules-too-fine-for-the-manual.md)
 - [Why XPath](xpath-as-the-language.md)
 - [Which queries are refused, and why](what-is-refused.md)
@@ -114,6 +115,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 
 - [Choosing them, and choosing between one and the source](choosing-projections.md)
 - [The thresholds for choosing, reading and building](the-rules-for-projections.md)
+- [Serving only what is declared safe](declared-safe-for-projections.md)
 - [Which queries they serve](projections-served.md)
 - [Serving nearly every grouping](groups-served.md)
 - [Serving joins as steps between siblings](joins-under-one-key.md)
@@ -145,7 +147,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [What a query waits for outside its passes](outside-the-passes.md)
 - [Where a worker's core goes](a-workers-core.md)
 - [The exact rules of the scheduler](rules-of-the-scheduler.md)
-- [Upgrading without a stop](upgrading-without-a-stop.md)
+- [Upgrading without a stop (removed)](upgrading-without-a-stop.md)
 
 ## The JVM and memory
 
@@ -198,8 +200,10 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [Committing appends together](group-commit.md)
 - [Deleting and replacing nodes](updates.md)
 - [Erasing older versions everywhere](purges.md)
+- [Purges beside appends](purges-beside-appends.md)
 - [Trees from rows, and answers as documents](nest.md)
 - [Backups of the data](backups-of-the-data.md)
+- [Backups and restores as jobs, and what `--keep` deletes](backup-jobs-and-pruning.md)
 - [Where chunks are placed](placement.md)
 - [One replicator, and one queue of repairs](one-replicator.md)
 - [The healer at full size](healer-cost.md)
@@ -212,6 +216,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [Replacing voters safely](changing-voters.md)
 - [A disk that returns after its seat has gone](lost-seats.md)
 - [Elections on starved cores and bad disks](election-timeouts.md)
+- [Keeping the voters alive when a heap runs out](keeping-the-voters-alive.md)
 - [Mutual TLS between nodes](transport-security.md)
 - [Tokens for some documents, or for a time](tokens-with-limits.md)
 
@@ -239,6 +244,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [Contradictions in the manual](contradictions-in-the-manual.md)
 - [Suspicions that nobody has tested](leads.md)
 - [Shortening the full check](a-shorter-full-check.md)
+- [Making it steady](a-steady-full-check.md)
 
 ## Benchmarks
 
