@@ -127,9 +127,8 @@ final class FailingPassTest {
     StorageService.Network network =
         address ->
             SimulatedCluster.intercepting(
-                StorageService.class, usual.network().storage(address), beforeWorker::accept);
-    Catalog catalog =
-        SimulatedCluster.intercepting(Catalog.class, usual.catalog(), beforeCatalog::accept);
+                StorageService.class, usual.network().storage(address), beforeWorker);
+    Catalog catalog = SimulatedCluster.intercepting(Catalog.class, usual.catalog(), beforeCatalog);
     var peers = new Peers(catalog, usual.view(), network, usual.concurrency(), usual.settings());
     return new Healer("c", peers, new Manifests(peers.view(), network, peers.concurrency()));
   }
