@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Purges that stall, lose their client, or meet other writers. */
 class ClusterPurgeFaultsTest {
@@ -133,6 +134,16 @@ class ClusterPurgeFaultsTest {
       assertThat(content(3)).isEqualTo(third);
       assertThat(catalog.placement(anew)).isEmpty();
     }
+  }
+
+  @Test
+  @ExpectedToFail("An update that outlasts its turn starts over, and gives up after three tries")
+  void soDoesAnUpdateThatOutlastsItsTurn() {
+    // Every task waits for an append, which waits for the turn to end.
+    cluster.fault = (_, _) -> append("{\"id\":-2}\n");
+
+    var deletion = Map.of("query", "delete nodes /json/_[string-length(note) = 7]");
+    assertThat(user.post("/v1/documents/doc/update?wait=60000", deletion).status()).isEqualTo(201);
   }
 
   @Test
