@@ -20,7 +20,7 @@ The command that begins a purge notes the latest version, and removes the others
 
 1. The kept version is written whole, while appends go on.
 2. The latest is written next. A task without edits is a function of its chunks, so `RewrittenChunks` answers all but the new ones, and the manifest is made from the reports alone, as in a whole rewrite. Once a round is short, the next takes a turn among the appends. All later versions then start from clean files.
-3. The versions in between follow, newest first. Oldest first would never catch up with appends that come as fast as rounds.
+3. The versions in between follow, oldest first. Taking all in that order would never catch up with appends that come as fast as rounds. A version names only older ones' chunks, so what was appended meanwhile is written twice. [The first design](bugs/purge2-the-catch-up-broke-backups.md) went newest first, and shared both ways.
 
 A rewrite that shares chunks has the suffix `d5`, and counts as appended. With `e5` for both, the next purge would have had no ID left for it: `e5` means that it shares nothing, so that no purge need write it again.
 
@@ -31,6 +31,7 @@ Under `keep 1` the first append removes the version that is being written. Its n
 - Each version that is stored during the rewriting costs one round: a manifest, and the chunks that differ.
 - The reports are in one coordinator's memory or spill. If it dies, the next writes every chunk once more.
 - A round makes a whole manifest. If that alone takes longer than a turn's 15 s, appends that never pause can still outrun the purge. This wasn't measured at 62,000 chunks.
+- A backup of the catalog from the middle of a purge can't find a version's new files if they name those of a version that it no longer lists, as under `keep 1`. This comes from reading.
 - An update that takes longer than its turn still starts over. Putting appends on top of it is sound only if its targets don't depend on them, and nothing tells that yet.
 
 ## Ending unattended

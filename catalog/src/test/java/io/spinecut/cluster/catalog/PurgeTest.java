@@ -110,8 +110,11 @@ class PurgeTest {
 
     assertThat(endPurge(catalog, "doc").getNext().getNumber()).isEqualTo(kept.getNumber());
     String anew = rewriteForPurge(catalog, kept).getUploadId();
-    assertThat(endPurge(catalog, "doc").getNext().getNumber()).isEqualTo(third.getNumber());
-    Version fourth = append(rewriteInPart(catalog, third, anew).getUploadId(), CLEAN);
+    assertThat(endPurge(catalog, "doc").getLatest().getNumber()).isEqualTo(third.getNumber());
+    String newer = rewriteInPart(catalog, third, anew).getUploadId();
+    Version fourth = append(newer, CLEAN);
+    assertThat(endPurge(catalog, "doc").hasLatest()).isFalse();
+    assertRefused("PLACEMENT_STALE", () -> rewriteInPart(catalog, second, newer));
     assertThat(endPurge(catalog, "doc").getNext().getNumber()).isEqualTo(second.getNumber());
     rewriteInPart(catalog, second, anew);
 

@@ -246,7 +246,7 @@ public final class Assembly {
         throw e;
       }
       throw SpinecutException.unavailable(
-          "BASE_CHANGED", "a version that it read was removed during a fault; send this again");
+          "BASE_CHANGED", "the files that it read were removed or replaced; send this again");
     }
   }
 
@@ -257,8 +257,10 @@ public final class Assembly {
 
   private boolean areStored(List<Version> sources) {
     try {
-      var _ = services.peers().catalog().holdAll(sources, Duration.ofSeconds(1));
-      return true;
+      // A purge gives the versions that it keeps new files, and deletes the old though they are
+      // held.
+      List<Version> now = services.peers().catalog().holdAll(sources, Duration.ofSeconds(1));
+      return Reads.of(now).equals(Reads.of(sources));
     } catch (SpinecutException e) {
       if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
         throw e;

@@ -10,15 +10,11 @@ import java.util.Optional;
  * @param upload the files that the catalog has asked to replace. Appends may have followed them
  * @param keptVersion the number of the version that was the latest when the purge began
  * @param takesTurn whether appends wait for it
- * @param isRemembered whether later rounds are to share its chunks
  * @param chunks what the purge's earlier rounds have written
  */
 public record PurgeRound(
-    String upload,
-    long keptVersion,
-    boolean takesTurn,
-    boolean isRemembered,
-    RewrittenChunks chunks) {
+    String upload, long keptVersion, boolean takesTurn, RewrittenChunks chunks) {
+
   /** Whether another coordinator has been quicker. */
   public boolean isDone(Version found) {
     return Conventions.isPurged(found.getUploadId()) && !found.getUploadId().equals(upload);

@@ -55,7 +55,7 @@ final class PurgedChunks implements NewChunks {
     this.makers = makers;
     Optional<String> sharingId = round.sharingId(old.version());
     for (int place = 0; place < plan.revisions().size(); place++) {
-      Optional<Written> known = round.chunks().find(keyOf(place));
+      Optional<Written> known = round.chunks().find(keyOf(place), old.version());
       if (sharingId.isPresent() && known.isPresent()) {
         shared.put(place, known.get());
       } else {
@@ -121,10 +121,8 @@ final class PurgedChunks implements NewChunks {
       }
       int number = next++;
       all.add(new Written(Manifest.OWN_SEGMENT, number, () -> reports.get(number)));
-      if (round.isRemembered()) {
-        Supplier<byte[]> kept = round.chunks().keep(reports.get(number));
-        made.put(keyOf(place), new Written(upload, number, kept));
-      }
+      Supplier<byte[]> kept = round.chunks().keep(reports.get(number));
+      made.put(keyOf(place), new Written(upload, number, kept));
     }
     Manifest manifest =
         plan.finishAnew(Views.map(all, it -> it.report().get()))

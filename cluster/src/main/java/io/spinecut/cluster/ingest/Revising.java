@@ -82,9 +82,7 @@ public final class Revising implements AutoCloseable {
 
   /** The same for a purge, whose earlier rounds may have run most of them. */
   public List<byte[]> inspect(List<UpdateTask> tasks, PurgeRound round, Performer performer) {
-    return round
-        .chunks()
-        .inspect(tasks, stored, round.isRemembered(), it -> inspect(it, performer));
+    return round.chunks().inspect(tasks, stored, it -> inspect(it, performer));
   }
 
   /** Each new chunk goes to the disks of the one whose place it takes. */

@@ -25,15 +25,18 @@ import java.util.function.Supplier;
  */
 public final class RewrittenChunks {
   private static final Duration HOLD = Duration.ofMinutes(2);
+  private static final Duration RENEWAL = HOLD.dividedBy(3);
 
   /** A new chunk, and the report of the task that made it. */
   record Written(String segment, int number, Supplier<byte[]> report) {}
+
+  private record Owner(Version version, long heldNanos) {}
 
   private final Map<String, Supplier<byte[]>> inspected = new ConcurrentHashMap<>();
   private final Map<String, Written> written = new ConcurrentHashMap<>();
 
   /** The versions whose segments have those chunks, by upload. */
-  private final Map<String, Version> owners = new ConcurrentHashMap<>();
+  private final Map<String, Owner> owners = new ConcurrentHashMap<>();
 
   private volatile Spill spill = new Spill();
 
@@ -51,7 +54,6 @@ public final class RewrittenChunks {
   List<byte[]> inspect(
       List<UpdateTask> tasks,
       StoredChunks base,
-      boolean isRemembered,
       Function<List<UpdateTask>, List<byte[]>> inspector) {
     List<String> keys = tasks.stream().map(it -> keyOf(it, base)).toList();
     Map<String, Supplier<byte[]>> reports = new HashMap<>(inspected);
@@ -66,15 +68,21 @@ public final class RewrittenChunks {
       int at = place;
       String key = keys.get(unknown.get(at));
       reports.put(key, () -> found.get(at));
-      if (isRemembered) {
-        inspected.put(key, spill.keep(found.get(at)));
-      }
+      inspected.put(key, spill.keep(found.get(at)));
     }
     return Views.map(keys.stream().map(reports::get).toList(), Supplier::get);
   }
 
-  Optional<Written> find(String key) {
-    return Optional.ofNullable(written.get(key));
+  /** A version may name the chunks of older ones only. */
+  Optional<Written> find(String key, Version sharer) {
+    return Optional.ofNullable(written.get(key))
+        .filter(it ->
+            owners.get(it.segment) instanceof Owner owner
+                && owner.version.getNumber() < sharer.getNumber());
+  }
+
+  public boolean isEmpty() {
+    return written.isEmpty();
   }
 
   /** Keeps a report for {@link #add}. */
@@ -85,22 +93,29 @@ public final class RewrittenChunks {
   /** Takes the chunks that a version has just switched to, by the keys of their tasks. */
   void add(Version owner, Map<String, Written> chunks, Catalog catalog) {
     written.putAll(chunks);
-    owners.put(owner.getUploadId(), owner);
-    hold(catalog);
+    owners.put(owner.getUploadId(), new Owner(owner, System.nanoTime() - HOLD.toNanos()));
+    hold(owner, catalog);
   }
 
   /** Keeps the chunks from retention, and forgets those that are gone. Call it often. */
   public void hold(Catalog catalog) {
-    for (Version owner : List.copyOf(owners.values())) {
-      try {
-        catalog.hold(owner, HOLD);
-      } catch (SpinecutException e) {
-        if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
-          throw e;
-        }
-        written.values().removeIf(it -> it.segment.equals(owner.getUploadId()));
-        owners.remove(owner.getUploadId());
+    for (Owner owner : List.copyOf(owners.values())) {
+      if (System.nanoTime() - owner.heldNanos > RENEWAL.toNanos()) {
+        hold(owner.version, catalog);
       }
+    }
+  }
+
+  private void hold(Version owner, Catalog catalog) {
+    try {
+      catalog.hold(owner, HOLD);
+      owners.replace(owner.getUploadId(), new Owner(owner, System.nanoTime()));
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        throw e;
+      }
+      written.values().removeIf(it -> it.segment.equals(owner.getUploadId()));
+      owners.remove(owner.getUploadId());
     }
   }
 

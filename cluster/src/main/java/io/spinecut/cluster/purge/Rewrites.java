@@ -15,8 +15,9 @@ import java.util.OptionalLong;
 
 /**
  * Has the versions that one purge keeps written anew, one in each round. The first writes every
- * chunk, while appends go on. The later ones write only what those have changed, and one of them
- * takes a turn among the appends, so that all which follow it start from the new files.
+ * chunk of the oldest, while appends go on. The later ones write only what no older version's round
+ * has. They catch up with the latest first, at last in a turn among the appends, so that all which
+ * follow it start from the new files. Then come those in between, oldest first.
  */
 final class Rewrites {
   /** No token can have this name. */
@@ -40,13 +41,12 @@ final class Rewrites {
   }
 
   void rewriteNext(Purge purge) {
-    Version next = purge.getNext();
-    boolean isLatest = purge.getNextIsLatest();
+    boolean isLatest =
+        purge.hasLatest() && (!chunks.isEmpty() || purge.getLatest().equals(purge.getNext()));
+    Version next = isLatest ? purge.getLatest() : purge.getNext();
     boolean isKept = next.getNumber() == purge.getKeptVersion();
     boolean takesTurn = isLatest && !isKept && (wasShort || rounds >= MOST_ROUNDS_WITHOUT_TURN);
-    var round =
-        new PurgeRound(
-            next.getUploadId(), purge.getKeptVersion(), takesTurn, isKept || isLatest, chunks);
+    var round = new PurgeRound(next.getUploadId(), purge.getKeptVersion(), takesTurn, chunks);
     var request =
         new Derivations.Request(
             USER,
@@ -71,7 +71,7 @@ final class Rewrites {
       if (now.getRevision() == purge.getRevision()
           && now.hasNext()
           && (now.getNext().getUploadId().equals(next.getUploadId())
-              || (now.getNextIsLatest() && e.kind() != SpinecutException.Kind.NOT_FOUND))) {
+              || (isLatest && now.hasLatest() && e.kind() != SpinecutException.Kind.NOT_FOUND))) {
         throw e;
       }
     }

@@ -91,6 +91,46 @@ class ClusterPurgeFaultsTest {
     assertThat(content(3)).isEqualTo(KEPT + "{\"id\":-2}\n");
     assertThat(content(4)).isEqualTo(KEPT + "{\"id\":-2}\n{\"id\":-3}\n");
     assertThat(content(5)).isEqualTo(KEPT);
+    for (Version version : catalog.versions("doc")) {
+      assertThat(catalog.sharedBy(version.getUploadId()))
+          .map(id -> catalog.upload(id).orElseThrow().getVersion().getNumber())
+          .allMatch(number -> number <= version.getNumber());
+    }
+  }
+
+  @Test
+  void aCoordinatorThatTakesItOverWritesOneMoreCopyAtMost() {
+    var _ = Purger.begin(catalog, "doc");
+    IntStream.range(0, 4).forEach(id -> append("{\"id\":%d}\n".formatted(id)));
+    // As if another had rewritten the kept version, and then died.
+    catalog.removeVersion("doc", 2);
+    awaitPurge();
+
+    assertThat(catalog.versions("doc"))
+        .filteredOn(it -> catalog.sharedBy(it.getUploadId()).isEmpty())
+        .hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void anUpdateOfTheKeptVersionStartsOverOnItsNewFiles() {
+    var begun = new CompletableFuture<Void>();
+    var purged = new CompletableFuture<Void>();
+    cluster.fault =
+        (_, _) -> {
+          begun.complete(null);
+          purged.join();
+        };
+    var _ = Purger.begin(catalog, "doc");
+    var update = CompletableFuture.runAsync(() -> update("delete nodes /json/_[id >= 0]"));
+    try {
+      CompletableFuture.anyOf(begun, update).join();
+      awaitPurge();
+    } finally {
+      purged.complete(null);
+    }
+
+    update.join();
+    assertThat(content(3)).isBlank();
   }
 
   @ParameterizedTest

@@ -221,11 +221,8 @@ final class Purges {
       return purge;
     }
     Purge.Builder told = purge.toBuilder();
-    unpurged
-        .next(purge)
-        .ifPresent(next ->
-            told.setNext(next.toBuilder().clearInfo())
-                .setNextIsLatest(next.getNumber() == documents.latestNumber(next.getDocument())));
+    unpurged.next(purge).ifPresent(it -> told.setNext(it.toBuilder().clearInfo()));
+    unpurged.latest(purge).ifPresent(it -> told.setLatest(it.toBuilder().clearInfo()));
     return told.build();
   }
 
@@ -361,19 +358,24 @@ final class Purges {
     return purges.get(name).filter(it -> it.getStage() == Purge.Stage.REWRITING);
   }
 
-  /** An earlier purge's late rewrite may share what the last one erases. */
+  /**
+   * An earlier purge's late rewrite may share what the last one erases. Nor may a version name a
+   * later one's chunks: a backup from between the two, or a restore in their order, lacks those.
+   */
   void checkSwitch(Command.Convert request) {
     if (timeline.isFormat8() && Documents.isPurgeRewrite(request)) {
       documents.checkKept(request.getSharedList());
+      long number = uploads.existing(request.getUploadId()).getVersion().getNumber();
       for (String segment : request.getSharedList()) {
         Upload shared = uploads.existing(segment);
         if (!Conventions.isPurged(segment)
+            || shared.getVersion().getNumber() >= number
             || purges
                 .get(shared.getDocument())
                 .filter(it -> it.hasKeptVersion() && mustGo(shared, it))
                 .isPresent()) {
           throw SpinecutException.unavailable(
-              "PLACEMENT_STALE", "A purge's rewrite names files that are to be erased.");
+              "PLACEMENT_STALE", "A purge's rewrite names files that it may not share.");
         }
       }
     }

@@ -75,25 +75,23 @@ final class UnpurgedVersions {
     return numbers.first(1, document).isEmpty();
   }
 
-  /**
-   * The one to write anew next, unless none turns up within a page. The kept version comes first,
-   * since the others can share most of its new chunks. Then the newest does, so that no further
-   * append joins them.
-   */
+  /** The oldest, unless none turns up within a page. */
   Optional<Version> next(Purge purge) {
     String name = purge.getDocument();
-    Optional<Version> next = ifUnpurged(purge.getKeptVersion(), purge);
-    for (int dropped = 0; next.isEmpty() && dropped < Table.PAGE_RECORDS; dropped++) {
-      Optional<Long> newest = numbers.last(name).map(Int64Value::getValue);
-      if (newest.isEmpty()) {
-        break;
+    for (int dropped = 0; dropped < Table.PAGE_RECORDS && !isEmpty(name); dropped++) {
+      long oldest = numbers.first(1, name).getFirst().getValue();
+      Optional<Version> next = ifUnpurged(oldest, purge);
+      if (next.isPresent()) {
+        return next;
       }
-      next = ifUnpurged(newest.get(), purge);
-      if (next.isEmpty()) {
-        numbers.delete(name, Table.ordered(newest.get()));
-      }
+      numbers.delete(name, Table.ordered(oldest));
     }
-    return next;
+    return Optional.empty();
+  }
+
+  /** The document's latest version, if that is one. Appends then keep joining them. */
+  Optional<Version> latest(Purge purge) {
+    return ifUnpurged(documents.latestNumber(purge.getDocument()), purge);
   }
 
   private Optional<Version> ifUnpurged(long number, Purge purge) {
