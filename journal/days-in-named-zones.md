@@ -23,5 +23,6 @@ A wrong guess: that no offset has 1,000 minutes. Written offsets go up to 18 hou
 |---|---|---|
 | On the day of a change, a group's day began after its own first row, and listing a user's distinct days failed | The day kept each row's own offset, so it had two codes | A time's code also says how the offset has changed since midnight, so a day has one code and its true midnight. Offsets in quarter hours and ten sizes of change fit the 2,000 codes that were left |
 | A local day never equalled the same day written with `+02:00`, in silence. 0.6.0 had matched them | That date is an instant, two hours earlier | A `TYPE_ERROR` with the rewrite, in comparisons, joins, differences and `deep-equal`. Comparing by the day would have needed each side's keys to know the other side |
+| That refusal was made for rows that a join's first key doesn't pair, and only on the source (a second tester) | It looked at both whole sides | After the first key it looks only at pairs, as the other checks do |
 
 **What remains.** A time that is shifted by a duration keeps its offset, as in the standard, so adjust it after the shift.

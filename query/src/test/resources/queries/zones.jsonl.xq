@@ -39,3 +39,9 @@ declare function local:day($t) { xs:date(adjust-dateTime-to-timezone(xs:dateTime
 count(/json/_[local:day(at) = /json/_/xs:date(concat(substring(at, 1, 10), '+01:00'))]) (: => error TYPE_ERROR :)
 declare function local:day($t) { xs:date(adjust-dateTime-to-timezone(xs:dateTime($t), 'Europe/Berlin')) };
 count(/json/_[local:day(at) = adjust-date-to-timezone(xs:date('2024-10-28+01:00'), ())]), count(/json/_[local:day(at) = xs:date(xs:dateTime(at))]) (: => 1; 5 :)
+declare function local:day($t) { xs:date(adjust-dateTime-to-timezone(xs:dateTime($t), 'Europe/Berlin')) };
+count(for $a in /json/_[position() < 7], $b in /json/_ where $a/at = $b/at
+  and local:day($a/at) = xs:date(concat(substring($b/at, 1, 10), if ($b/at > '2024-10-28') then '+01:00' else '')) return $a) (: => 4 :)
+declare function local:day($t) { xs:date(adjust-dateTime-to-timezone(xs:dateTime($t), 'Europe/Berlin')) };
+count(for $a in /json/_, $b in /json/_ where $a/at = $b/at
+  and local:day($a/at) = xs:date(concat(substring($b/at, 1, 10), if ($b/at > '2024-10-28') then '+01:00' else '')) return $a) (: => error TYPE_ERROR :)

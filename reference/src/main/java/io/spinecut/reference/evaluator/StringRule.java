@@ -220,14 +220,12 @@ final class StringRule {
         .anyMatch(it -> literals.contains(it) && PLACEHOLDER.matcher((String) it).matches());
   }
 
-  /** Whether one is a null under a name that has numbers or Booleans, and no string. */
+  /** Whether one is a null under a name that has no string. */
   private static boolean areTypedOrNull(List<Untyped> values) {
     return values.stream()
         .filter(it -> it.type() == JsonType.NULL)
         .map(it -> typesOfItsName(it.node()))
-        .anyMatch(types ->
-            !types.contains(JsonType.STRING)
-                && !Collections.disjoint(types, List.of(JsonType.NUMBER, JsonType.BOOLEAN)));
+        .anyMatch(types -> !types.contains(JsonType.STRING));
   }
 
   private static Set<JsonType> typesOfItsName(TreeNode node) {

@@ -91,10 +91,15 @@ public final class Equijoin {
     Value ofLeft = comparable(left, ownAtoms, general);
     Value otherAtoms = Sequences.atomize(right, other);
     Value ofRight = comparable(right, otherAtoms, general);
-    LocalDays.refuseBesideOffsets(
-        Context.outermost(left.compilation()),
-        new Value.Table(left, List.of(), ownAtoms),
-        new Value.Table(right, List.of(), otherAtoms));
+    if (partners == null) {
+      LocalDays.refuseBesideOffsets(
+          Context.outermost(left.compilation()),
+          new Value.Table(left, List.of(), ownAtoms),
+          new Value.Table(right, List.of(), otherAtoms));
+    } else {
+      var paired = new Value.Each(new Value.Nodes(partners.route(), null), otherAtoms);
+      LocalDays.refuseBesideOffsets(left, ownAtoms, paired);
+    }
     Cases first = new Cases(ofLeft, new ArrayList<>());
     Cases second = new Cases(ofRight, new ArrayList<>());
     int checks = left.compilation().checkCount();

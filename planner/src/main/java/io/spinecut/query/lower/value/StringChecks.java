@@ -119,11 +119,12 @@ public final class StringChecks {
     }
   }
 
-  /** For an equality with strings, of which those in the query may be words such as N/A. */
+  /**
+   * For an equality with strings, of which those in the query may be words such as N/A. It asks for
+   * no number among the values, since a projection of some rows may have only the nulls.
+   */
   static void ofMissingWords(Context context, Value nodes, Value strings) {
-    if (!mayBe(nodes, NULL)
-        || !mayBe(nodes, NUMBER, BOOLEAN)
-        || mayBe(nodes, STRING, JsonType.NONE)) {
+    if (!mayBe(nodes, NULL) || mayBe(nodes, STRING, JsonType.NONE)) {
       return;
     }
     for (Value leaf : ItemTypes.leaves(strings).toList()) {
