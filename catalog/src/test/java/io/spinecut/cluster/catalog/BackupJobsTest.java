@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.proto.BackupJob;
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Precondition;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import java.time.Duration;
@@ -99,6 +100,17 @@ class BackupJobsTest {
   }
 
   @Test
+  void aDocumentAppearsWithItsProjections() {
+    SampleJob job = begin("key");
+    job.reserve("backup", "doc", 7);
+    job.stage("backup", "doc", 7);
+    job.publish("backup", "doc", ProjectionEntry.newBuilder().setId("asked").build());
+    assertThat(catalog.projections("doc"))
+        .extracting(ProjectionEntry::getId)
+        .containsExactly("asked");
+  }
+
+  @Test
   void aDiscardedRestoreLeavesNothing() {
     SampleJob job = begin("key");
     job.reserve("damaged", "doc", 100);
@@ -117,6 +129,25 @@ class BackupJobsTest {
     job.stage("sound", "doc", 1);
     job.publish("sound", "doc");
     assertThat(catalog.versions("doc")).extracting(Version::getNumber).containsExactly(1L);
+  }
+
+  @Test
+  void aRestoreBeginsAgainWithoutFreeingItsNames() {
+    SampleJob job = begin("key");
+    job.reserve("backup", "doc", 100);
+    for (int number = 1; number < 100; number++) {
+      job.stage("backup", "doc", number);
+    }
+    assertThat(job.unstage(0, "doc")).isTrue();
+    assertThat(job.unstage(0, "doc")).isFalse();
+    job.unstage(0, "");
+    assertRefused("RESTORE_UNFINISHED", () -> ingest(catalog, "doc"));
+
+    job.stage("backup", "doc", 1);
+    job.unstage(0, "doc");
+    job.stage("backup", "doc", 100);
+    job.publish("backup", "doc");
+    assertThat(catalog.versions("doc")).extracting(Version::getNumber).containsExactly(1L, 100L);
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.spinecut.cluster.catalog.proto.BackupJobReply;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.OnBackupJob;
 import io.spinecut.cluster.catalog.proto.Precondition;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Reservation;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -36,16 +37,22 @@ record SampleJob(Catalog catalog, String token, BackupJob.Attempt attempt) {
     backup.step(it -> it.setAnnounce(name));
     backup.step(it -> it.setDecide(BackupJob.Summary.newBuilder().setBackup(name)));
     backup.step(it -> it.setFinish(true));
+    begin(catalog, name + "-listed", "").step(it -> it.setListed(true));
+    callOff(catalog, name + "-listed");
     SampleJob whole = begin(catalog, name + "-whole", "");
     whole.reserve("damaged", name, 5);
     whole.stage("damaged", name, 5);
+    long generation = whole.step(it -> it).getRestore().getGeneration();
+    whole.unstage(generation, name);
+    whole.unstage(generation, "");
     whole.step(it -> it.setDiscard("damaged"));
     whole.reserve(name, name + "-given-up", 5);
     whole.stage(name, name + "-given-up", 5);
     catalog.removeDocument(name + "-given-up");
     whole.reserve(name, name, 5);
     whole.stage(name, name, 5);
-    whole.publish(name, name);
+    whole.step(it -> it.setLookUp(name));
+    whole.publish(name, name, ProjectionEntry.newBuilder().setId("a").build());
     whole.step(it -> it.setRefuse(ending()));
     begin(catalog, name + "-one", "").stage("", name, 5);
     callOff(catalog, name + "-late");
@@ -100,8 +107,14 @@ record SampleJob(Catalog catalog, String token, BackupJob.Attempt attempt) {
     return restore.setDocument(document).build();
   }
 
-  void publish(String backup, String document) {
-    step(it ->
-        it.setPublish(OnBackupJob.Publish.newBuilder().setBackup(backup).setDocument(document)));
+  /** Returns whether it must be repeated. */
+  boolean unstage(long generation, String document) {
+    var unstage = OnBackupJob.Unstage.newBuilder().setGeneration(generation).setDocument(document);
+    return step(it -> it.setUnstage(unstage)).getReservedCount() > 0;
+  }
+
+  void publish(String backup, String document, ProjectionEntry... projections) {
+    var publish = OnBackupJob.Publish.newBuilder().setBackup(backup).setDocument(document);
+    step(it -> it.setPublish(publish.addAllProjections(List.of(projections))));
   }
 }

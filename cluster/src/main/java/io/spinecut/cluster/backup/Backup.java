@@ -36,6 +36,7 @@ record Backup(
     try (Index index =
         known.hasSummary() ? resume(known.getSummary().getBackup()) : write(keep > 0, copied)) {
       if (!attempt.isDone()) {
+        var _ = attempt.take(it -> it.setListed(true));
         layout.delete(PENDING, index.id);
         if (keep > 0) {
           new Pruning(peers, layout, job, attempt, width).dropOlder(index, keep);

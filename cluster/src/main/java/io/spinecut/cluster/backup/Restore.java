@@ -2,11 +2,13 @@ package io.spinecut.cluster.backup;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.spinecut.cluster.backup.proto.SavedSegment;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.BackupJob;
+import io.spinecut.cluster.catalog.proto.BackupJobReply;
 import io.spinecut.cluster.catalog.proto.ClusterRestore;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
@@ -20,13 +22,16 @@ import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /**
  * One attempt to restore a backup, or one of its documents. Nothing shows until every file has been
@@ -75,33 +80,53 @@ record Restore(Peers peers, SegmentWriter writer, Layout layout, Job job, Attemp
             && !earlier.getDiscarding();
     if (!goesOn) {
       requireEmpty(index);
+      requireUsable(index.segments());
     }
-    requireUsable(index.segments());
     long generation = (goesOn ? earlier : discard(earlier)).getGeneration();
-    long copied;
-    List<Index.Document> left;
+    List<Index.Document> left = reserveAllOrNone(index);
+    if (goesOn) {
+      requireUsable(FluentIterable.from(left).transformAndConcat(it -> it.segments));
+    }
+    job.begin("copying", summary.getBytes());
+    String run = generation == 0 ? index.id : index.id + " " + generation;
+    var copied = new AtomicLong();
     try {
-      left = reserve(index);
-      job.begin("copying", summary.getBytes());
-      String run = generation == 0 ? index.id : index.id + " " + generation;
-      copied =
-          peers.concurrency().map(left, DOCUMENTS_AT_ONCE, it -> stage(index, it, run)).stream()
-              .reduce(0L, Long::sum);
+      forEachReserved(left, generation, it -> copied.addAndGet(stage(index, it, run)));
     } catch (SpinecutException e) {
-      if (Set.of(Damage.CODE, "CLUSTER_NOT_EMPTY").contains(e.code())) {
-        ClusterRestore own = attempt.take(it -> it).getRestore();
-        if (own.getBackup().equals(index.id) && !own.getSealed()) {
-          var _ = discard(own);
-        }
+      if (e.code().equals(Damage.CODE)) {
+        unstage(left, generation);
       }
       throw e;
     }
     job.begin("committing", 0);
     var _ = attempt.takeWhileAwaited(it -> it);
-    peers.concurrency().map(left, DOCUMENTS_AT_ONCE, it -> stageKeys(index, it));
-    peers.concurrency().map(left, DOCUMENTS_AT_ONCE, it -> publish(index, it));
+    forEachReserved(left, generation, it -> stageKeys(index, it));
+    forEachReserved(left, generation, it -> publish(index, it));
     attempt.finish();
-    return Backups.Summary.of(summary, copied, List.of());
+    return Backups.Summary.of(summary, copied.get(), List.of());
+  }
+
+  /** A document that a user gives up meanwhile stops no other. */
+  private void forEachReserved(
+      List<Index.Document> documents, long generation, Consumer<Index.Document> work) {
+    peers
+        .concurrency()
+        .map(
+            documents,
+            DOCUMENTS_AT_ONCE,
+            document -> {
+              try {
+                work.accept(document);
+              } catch (SpinecutException e) {
+                BackupJobReply now = attempt.take(it -> it.setLookUp(document.name));
+                if (now.getReservedCount() > 0
+                    || now.getRestore().getDiscarding()
+                    || now.getRestore().getGeneration() != generation) {
+                  throw e;
+                }
+              }
+              return document;
+            });
   }
 
   /** One document's latest version, as its next. */
@@ -195,6 +220,35 @@ record Restore(Peers peers, SegmentWriter writer, Layout layout, Job job, Attemp
     return now;
   }
 
+  /**
+   * Frees what has been copied, but not the names: a file that is missing may come back, and a
+   * write that has been waiting would by then have taken its document's place.
+   */
+  private void unstage(List<Index.Document> documents, long generation) {
+    var step = OnBackupJob.Unstage.newBuilder().setGeneration(generation);
+    for (Index.Document document : documents) {
+      BackupJobReply reply;
+      do {
+        reply = attempt.take(it -> it.setUnstage(step.setDocument(document.name)));
+      } while (reply.getReservedCount() > 0);
+    }
+    var _ = attempt.take(it -> it.setUnstage(step.clearDocument()));
+  }
+
+  private List<Index.Document> reserveAllOrNone(Index index) {
+    try {
+      return reserve(index);
+    } catch (SpinecutException e) {
+      if (e.code().equals("CLUSTER_NOT_EMPTY")) {
+        ClusterRestore own = attempt.take(it -> it).getRestore();
+        if (own.getBackup().equals(index.id) && !own.getSealed()) {
+          var _ = discard(own);
+        }
+      }
+      throw e;
+    }
+  }
+
   /** Returns the documents that are yet to be restored. */
   private List<Index.Document> reserve(Index index) {
     List<Index.Document> all = Lists.newArrayList(Iterables.concat(index.documents, index.removed));
@@ -242,11 +296,18 @@ record Restore(Peers peers, SegmentWriter writer, Layout layout, Job job, Attemp
     }
   }
 
-  private Index.Document stageKeys(Index index, Index.Document document) {
+  /** A backup reads the keys after its moment, when a version that it has may have been removed. */
+  private void stageKeys(Index index, Index.Document document) {
+    long[] listed =
+        document.segments.stream()
+            .filter(SavedSegment::getListed)
+            .mapToLong(SavedSegment::getNumber)
+            .toArray();
     var command = Command.Restore.newBuilder().setDocument(document.name);
     long bytes = 0;
     for (UsedKey key : document.keys) {
-      command.addKeys(key);
+      boolean isListed = Arrays.binarySearch(listed, key.getUpload().getVersion().getNumber()) >= 0;
+      command.addKeys(key.toBuilder().setWithdrawn(key.getWithdrawn() && !isListed));
       bytes += key.getSerializedSize();
       if (bytes >= COMMAND_BYTES || command.getKeysCount() == COMMAND_RECORDS) {
         send(index, command);
@@ -257,7 +318,6 @@ record Restore(Peers peers, SegmentWriter writer, Layout layout, Job job, Attemp
     if (command.getKeysCount() > 0) {
       send(index, command);
     }
-    return document;
   }
 
   private void send(Index index, Command.Restore.Builder command) {
@@ -265,14 +325,13 @@ record Restore(Peers peers, SegmentWriter writer, Layout layout, Job job, Attemp
     var _ = catalog().restore(command.setBackup(index.id).setJob(attempt.name()).build());
   }
 
-  private Index.Document publish(Index index, Index.Document document) {
+  private void publish(Index index, Index.Document document) {
     var publish =
         OnBackupJob.Publish.newBuilder()
             .setBackup(index.id)
             .setDocument(document.name)
-            .setKeepVersions(document.keepVersions);
+            .setKeepVersions(document.keepVersions)
+            .addAllProjections(document.projections);
     var _ = attempt.take(it -> it.setPublish(publish));
-    document.projections.forEach(catalog()::addProjection);
-    return document;
   }
 }

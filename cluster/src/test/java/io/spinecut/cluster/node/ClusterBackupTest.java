@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.backup.proto.BackupIndex;
+import io.spinecut.cluster.catalog.proto.UsedKey;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Base64;
@@ -15,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -170,8 +176,7 @@ class ClusterBackupTest {
     try (var fresh = new TestCluster(dir.resolve("fresh"))) {
       ApiUser admin = upgraded(fresh);
       new Call(admin, BACK_UP + "/restore", "broken", Map.of())
-          .until(
-              it -> it.path("path").asText().contains("chunk") && it.path("offset").asInt() == 0);
+          .until(ClusterBackupTest::readsAChunk);
       TestCluster.await(() -> admin.get("/v1/status").body().contains("a restore is unfinished"));
       assertThat(admin.send("PUT", "/v1/documents/doc", "<r/>").refusal(503))
           .isEqualTo("RESTORE_UNFINISHED");
@@ -179,6 +184,86 @@ class ClusterBackupTest {
       TestCluster.await(() -> !admin.get("/v1/status").body().contains("a restore is unfinished"));
       assertThat(admin.query("all", "doc", "count(//a)").answer()).isEqualTo("1");
     }
+  }
+
+  @Test
+  void neitherAMissingFileNorADocumentThatIsGivenUpUndoesARestore(@TempDir Path dir) {
+    try (var lost = new TestCluster(dir.resolve("lost"))) {
+      ApiUser admin = upgraded(lost);
+      admin.ingest("doc", "<r><a/></r>");
+      admin.ingest("other", "<r><a/><a/></r>");
+      run(admin, BACK_UP);
+    }
+    try (var fresh = new TestCluster(dir.resolve("fresh"))) {
+      ApiUser admin = upgraded(fresh);
+      var failing = new Call(admin, BACK_UP + "/restore", "failing", Map.of());
+      failing.until(ClusterBackupTest::readsAChunk);
+      Map<String, ByteString> mounted = Map.copyOf(folder);
+      folder.keySet().removeIf(it -> it.startsWith("files/"));
+      assertThat(failing.end().json().at("/error/code").asText()).isEqualTo("BAD_BACKUP");
+      assertThat(admin.send("PUT", "/v1/documents/doc", "<r/>").refusal(503))
+          .isEqualTo("RESTORE_UNFINISHED");
+      folder.putAll(mounted);
+
+      var running = new Call(admin, BACK_UP + "/restore", "running", Map.of());
+      running.until(ClusterBackupTest::readsAChunk);
+      admin.remove("/v1/documents/doc");
+      admin.ingest("doc", "<r/>");
+      running.end().expect(200);
+      assertThat(admin.query("new", "doc", "count(//a)").answer()).isEqualTo("0");
+      assertThat(admin.query("old", "other", "count(//a)").answer()).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void aBackupThatHasBegunToDropIsNotSaidToBeCalledOff(@TempDir Path dir) {
+    try (var cluster = new TestCluster(dir)) {
+      ApiUser admin = upgraded(cluster);
+      admin.ingest("doc", "<r><a/></r>");
+      String old = run(admin, BACK_UP).path("backup").asText();
+      var dropping = new Call(admin, BACK_UP, "key", Map.of("keep", 1));
+      dropping.until(it -> it.path("path").asText().equals("pending/" + old));
+      JsonNode reply =
+          new Call(admin, BACK_UP, "key", Map.of("keep", 1, "cancel", true)).end().expect(200);
+      assertThat(reply.path("state").asText()).isEqualTo("done");
+      String made = dropping.end().expect(200).path("backup").asText();
+      assertThat(whole()).contains(made);
+    }
+  }
+
+  @Test
+  void aVersionThatIsRemovedBesideItsBackupIsRestoredWithItsId(@TempDir Path dir)
+      throws IOException {
+    try (var lost = new TestCluster(dir.resolve("lost"))) {
+      ApiUser admin = upgraded(lost);
+      admin.send("PUT", "/v1/documents/doc", "<r/>", "Idempotency-Key", "id").expect(201);
+      run(admin, BACK_UP);
+    }
+    noteRemovalIn("backups/" + whole().getFirst());
+    try (var fresh = new TestCluster(dir.resolve("fresh"))) {
+      ApiUser admin = upgraded(fresh);
+      run(admin, BACK_UP + "/restore");
+      ApiUser.Reply again = admin.send("PUT", "/v1/documents/doc", "<r/>", "Idempotency-Key", "id");
+      assertThat(again.json().path("version").asInt()).as(again.body()).isOne();
+    }
+  }
+
+  /** Makes an index as if its one version was removed between its moment and the list of IDs. */
+  private void noteRemovalIn(String path) throws IOException {
+    InputStream in = Objects.requireNonNull(folder.get(path)).newInput();
+    ByteString.Output out = ByteString.newOutput();
+    out.write(in.readNBytes("spinecut backup 1\n".length()));
+    BackupIndex.Builder index = BackupIndex.parseFrom(new GZIPInputStream(in)).toBuilder();
+    UsedKey.Builder key = UsedKey.parseFrom(index.getDocuments(0).getKeys(0)).toBuilder();
+    index.getDocumentsBuilder(0).setKeys(0, key.setWithdrawn(true).build().toByteString());
+    try (var packed = new GZIPOutputStream(out)) {
+      index.build().writeTo(packed);
+    }
+    folder.put(path, out.toByteString());
+  }
+
+  private static boolean readsAChunk(JsonNode step) {
+    return step.path("path").asText().contains("chunk") && step.path("offset").asInt() == 0;
   }
 
   private List<String> whole() {

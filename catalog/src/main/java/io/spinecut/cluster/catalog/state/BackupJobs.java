@@ -103,9 +103,12 @@ final class BackupJobs {
 
   private BackupJob callOff(OnBackupJob step) {
     BackupJob job = known(step);
-    return job.getState() == BackupJob.State.OPEN
-        ? job.toBuilder().setState(BackupJob.State.ENDED).setEnding(step.getCallOff()).build()
-        : job;
+    if (job.getState() != BackupJob.State.OPEN) {
+      return job;
+    }
+    return job.getListed()
+        ? job.toBuilder().setState(BackupJob.State.DONE).build()
+        : job.toBuilder().setState(BackupJob.State.ENDED).setEnding(step.getCallOff()).build();
   }
 
   private BackupJob take(OnBackupJob step, BackupJobReply.Builder reply) {
@@ -114,10 +117,14 @@ final class BackupJobs {
       case REFUSE -> job.setState(BackupJob.State.ENDED).setEnding(step.getRefuse());
       case ANNOUNCE -> announce(step.getAnnounce(), step.getAttempt());
       case DECIDE -> decide(job, step.getDecide());
+      case LISTED -> job.setListed(true);
+      case LOOK_UP ->
+          reservations.get(step.getLookUp()).ifPresent(it -> reply.addReserved(it.getDocument()));
       case FINISH -> job.setState(BackupJob.State.DONE);
       case RESERVE -> reply.addAllReserved(restorations.reserve(step.getReserve()));
       case PUBLISH -> restorations.publish(step.getPublish());
       case DISCARD -> reservations.discard(step.getDiscard());
+      case UNSTAGE -> reservations.unstage(step.getUnstage()).ifPresent(reply::addReserved);
       case BEGIN, CALL_OFF, STEP_NOT_SET -> {}
     }
     return job.build();

@@ -84,7 +84,8 @@ public final class CatalogState {
     tokens = new TokenTable(store, timeline, tallies, feed);
     reservations = new Reservations(store, documents, uploads);
     var restorations =
-        new Restorations(store, timeline, placementRules, documents, uploads, reservations);
+        new Restorations(
+            store, timeline, placementRules, documents, uploads, reservations, projections);
     backupJobs = new BackupJobs(store, timeline, tokens, restorations, reservations);
     ledger = new Ledger(store, timeline, tallies, documents, tokens);
     preconditions = new Preconditions(timeline, members, placements, documents, uploads, tokens);

@@ -2,6 +2,7 @@ package io.spinecut.cluster.catalog.state;
 
 import io.spinecut.cluster.catalog.proto.ClusterRestore;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.OnBackupJob;
 import io.spinecut.cluster.catalog.proto.Reservation;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
@@ -136,19 +137,44 @@ final class Reservations {
     if (restore().getSealed()) {
       checkNone();
     }
-    restore.put(restore().toBuilder().setDiscarding(true).build());
+    restore.put(restore().toBuilder().setDiscarding(true).clearAllReserved().build());
     int room = DISCARDED_AT_ONCE;
     for (Reservation each : names.first(room)) {
-      int left = each.getStagedVersions();
-      for (; left > 0 && room > 0; left--, room--) {
-        documents.unstageLast(each.getDocument());
-      }
-      if (left > 0) {
-        save(each.toBuilder().setStagedVersions(left).build());
+      if (!unstage(each, room)) {
         return;
       }
-      var _ = uploads.abortAll(each.getDocument());
+      room -= each.getStagedVersions();
       release(each.getDocument());
     }
+  }
+
+  /** Returns the name if this must be repeated for it. A sealed restore keeps what it has. */
+  Optional<String> unstage(OnBackupJob.Unstage step) {
+    long generation = step.getGeneration();
+    if (unfinished().filter(it -> it.getGeneration() == generation && !it.getSealed()).isEmpty()) {
+      return Optional.empty();
+    }
+    boolean isLast = step.getDocument().isEmpty();
+    restore.put(
+        restore().toBuilder()
+            .setDiscarding(!isLast)
+            .setGeneration(isLast ? generation + 1 : generation)
+            .build());
+    return get(step.getDocument())
+        .filter(it -> !unstage(it, DISCARDED_AT_ONCE))
+        .map(Reservation::getDocument);
+  }
+
+  /** Returns whether nothing is left. */
+  private boolean unstage(Reservation reserved, int mostVersions) {
+    int left = Math.max(0, reserved.getStagedVersions() - mostVersions);
+    for (int count = reserved.getStagedVersions(); count > left; count--) {
+      documents.unstageLast(reserved.getDocument());
+    }
+    save(reserved.toBuilder().setStagedVersions(left).clearStagedNumber().build());
+    if (left == 0) {
+      var _ = uploads.abortAll(reserved.getDocument());
+    }
+    return left == 0;
   }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.OnBackupJob;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Reservation;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.UsedKey;
@@ -33,6 +34,7 @@ public final class Restorations {
   private final Documents documents;
   private final Uploads uploads;
   private final Reservations reservations;
+  private final Projections projections;
 
   /** The backup that each document was restored from, by name. */
   private final Table<StringValue> origins;
@@ -46,7 +48,9 @@ public final class Restorations {
       Placements placements,
       Documents documents,
       Uploads uploads,
-      Reservations reservations) {
+      Reservations reservations,
+      Projections projections) {
+    this.projections = projections;
     this.reservations = reservations;
     this.timeline = timeline;
     this.placements = placements;
@@ -195,6 +199,11 @@ public final class Restorations {
       documents.publishStaged(name, reserved.getLastNumber(), reserved.getStagedVersions());
     }
     noteRestored(request.getBackup(), name, request.getKeepVersions());
+    for (ProjectionEntry wanted : request.getProjectionsList()) {
+      var _ =
+          projections.execute(
+              Command.OnProjections.newBuilder().setDocument(name).setAdd(wanted).build());
+    }
     reservations.release(name);
   }
 
