@@ -10,9 +10,11 @@ import com.sun.net.httpserver.HttpsServer;
 import io.spinecut.client.Source;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.client.Upload;
+import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.remote.RemoteSettings;
 import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.KeyFiles;
+import io.spinecut.cluster.security.Tokens;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -184,6 +186,7 @@ final class WebSourceTest {
 
   @Test
   void aTokenForSomeDocumentsFetchesOnlyTheirSources() throws IOException {
+    rig.catalog.addToken("d*", Token.Role.WRITE, Tokens.hash("d*"));
     SpinecutClient limited = rig.client("d*");
     assertThatThrownBy(() -> limited.ingest(Upload.of("d", "", Source.at(url + "a.jsonl"))))
         .hasMessageContaining("under no prefix that 'allow.d*' lists");

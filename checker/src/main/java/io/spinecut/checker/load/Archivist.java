@@ -56,7 +56,7 @@ final class Archivist {
 
   void take(Client client, Random random) throws IOException, InterruptedException {
     if (!taken.isEmpty()) {
-      backUp(client, random, "--keep", Integer.toString(2 - taken.size() % 2));
+      backUp(client, random, "--keep", taken.size() % 3 == 1 ? "1" : "2");
       return;
     }
     Shell.run("rm", "-rf", target, broken());
