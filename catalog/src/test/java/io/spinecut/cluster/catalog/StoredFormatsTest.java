@@ -39,7 +39,7 @@ class StoredFormatsTest {
   @TempDir Path dir;
 
   static Stream<String> builds() {
-    return Stream.of("2-65baa26b", "3-889d63f6", "4", "5", "5-appends", "6", "7");
+    return Stream.of("2-65baa26b", "3-889d63f6", "4", "5", "5-appends", "6", "7", "8");
   }
 
   @Test
