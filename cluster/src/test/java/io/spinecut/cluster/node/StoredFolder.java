@@ -39,6 +39,11 @@ final class StoredFolder {
         .collect(Collectors.joining("", "<list>", "</list>"));
   }
 
+  /** Appends one item under an ID of its own. */
+  static ApiUser.Reply feed(ApiUser user, int n) {
+    return user.send("POST", "/v1/documents/tally/append", xml(n, n), "Idempotency-Key", "n" + n);
+  }
+
   NodeConfig config(String id, String role) {
     int port = role.equals("coordinator") ? 0 : CATALOG_PORT + 1 + WORKERS.indexOf(id);
     return NodeConfig.of(

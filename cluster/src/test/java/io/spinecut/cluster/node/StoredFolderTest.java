@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.consensus.Voter;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.rpc.Channels;
@@ -15,7 +16,9 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ParameterizedClass
 @ValueSource(
-    strings = {"1.zip", "2.zip", "3.zip", "3-appendix.zip", "4.zip", "4-catalog-6.zip", "5.zip"})
+    strings = {"1.zip", "2.zip", "3.zip", "3-appendix.zip", "4.zip", "4-catalog-6.zip", "5.zip", "5-release-0.6.zip"})
 class StoredFolderTest {
   @Parameter String name = "";
   @TempDir Path dir;
@@ -80,6 +83,36 @@ class StoredFolderTest {
     if (hasAppends()) {
       ada.send("POST", "/v1/documents/shared/append", StoredFolder.xml(1)).expect(201);
       assertThat(ada.query("grown", "shared", TOTAL).answer()).isEqualTo("8002001");
+    }
+  }
+
+  @Test
+  void theIdsOfAppendsThatSharedAVersionAreKnown() {
+    assumeTrue(hasPurge(), "no earlier folder has such appends");
+    ApiUser ada = start();
+    TestCluster.await(() -> ada.get("/v1/documents/tally/content").status() == 200);
+    for (int n = 51; n <= 71; n++) {
+      assertThat(StoredFolder.feed(ada, n).status()).isIn(200, 201);
+    }
+    assertThat(ada.query("fed", "tally", TOTAL).answer()).isEqualTo("2556");
+  }
+
+  @Test
+  void aProjectionOfRelease6IsBuiltAgainBeforeItIsRead() {
+    assumeTrue(hasPurge(), "no other folder has a released engine's projection");
+    List<String> stored = holdings().toList();
+    ApiUser ada = start();
+    TestCluster.await(() -> ada.get("/v1/documents/list/content").status() == 200);
+    TestCluster.await(() -> {
+      ApiUser.Reply groups = ada.query(UUID.randomUUID().toString(), "list", StoredFolder.GROUPS);
+      assertThat(groups.answer()).isEqualTo("3000");
+      return !groups.json().at("/stats/projections").isEmpty();
+    });
+    NodeConfig c1 = folder.config("c1", "catalog");
+    try (Channels channels = new Channels(NodeIdentity.load(c1.secrets()));
+        var catalog = RemoteCatalog.connect(channels, c1.catalogAddresses())) {
+      String build = catalog.projections("list").getFirst().getBuild().getUploadId();
+      assertThat(stored).noneMatch(it -> it.startsWith(build));
     }
   }
 
@@ -164,12 +197,21 @@ class StoredFolderTest {
                 .count()
             == StoredFolder.WORKERS.size() + 1);
     JsonNode documents = user.get("/v1/documents").expect(200).path("documents");
+    List<String> expected = new ArrayList<>(List.of("list 0", "object 2"));
+    if (hasAppends()) {
+      expected.add("shared 0");
+    }
+    if (hasPurge()) {
+      expected.add("tally 0");
+      TestCluster.await(() -> user.get("/v1/documents/tally/content").status() == 200);
+      assertThat(user.query("tally", "tally", TOTAL).answer()).isEqualTo("2485");
+      user.get("/v1/documents/tally/content?version=1").expect(404);
+      assertThat(user.get("/v1/documents/tally/content?version=2").body())
+          .isEqualToIgnoringNewLines(StoredFolder.xml(50));
+    }
     assertThat(documents)
         .extracting(each -> each.path("document").asText() + " " + each.path("keepVersions"))
-        .containsExactlyElementsOf(
-            hasAppends()
-                ? List.of("list 0", "object 2", "shared 0")
-                : List.of("list 0", "object 2"));
+        .containsExactlyElementsOf(expected);
     assertThat(user.get("/v1/documents/list").expect(200).path("versions")).hasToString("[2]");
     assertThat(user.get("/v1/documents/list/content").body())
         .isEqualToIgnoringNewLines(StoredFolder.xml(3_000));
@@ -184,6 +226,10 @@ class StoredFolderTest {
       assertThat(user.get("/v1/documents/shared/content").body())
           .isEqualToIgnoringNewLines(StoredFolder.xml(4_000));
     }
+  }
+
+  private boolean hasPurge() {
+    return name.equals("5-release-0.6.zip");
   }
 
   private boolean hasProjection() {

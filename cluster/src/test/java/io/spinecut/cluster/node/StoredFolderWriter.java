@@ -1,5 +1,7 @@
 package io.spinecut.cluster.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.RemoteCatalog;
@@ -17,6 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs a small cluster in a new folder, and saves what it stored as a zip file. */
@@ -79,6 +84,8 @@ final class StoredFolderWriter {
       ada.send("PUT", "/v1/documents/object?format=json", StoredFolder.JSON).expect(201);
       ada.keep("object", 2).expect(200);
       grow(ada);
+      erase(ada);
+      feed(ada);
       project(ada);
       new CatalogAdmin(channels, c1.catalogAddresses()).backup(dir.resolve("backup"));
       catalog.removeMember("q1");
@@ -90,6 +97,33 @@ final class StoredFolderWriter {
     user.post(path, Map.of("rows", "//item", "key", "string(@n)")).expect(200);
     TestCluster.await(
         () -> user.get(path).json().at("/projections/0/state").asText().equals("ready"));
+  }
+
+  private static void erase(ApiUser user) {
+    user.ingest("tally", StoredFolder.xml(100));
+    var update = Map.of("query", "delete nodes //item[@n > 50]");
+    user.post("/v1/documents/tally/update?wait=60000", update).expect(201);
+    String purge = "/v1/documents/tally/purge";
+    ApiUser.Reply reply = user.send("POST", user.ticketed(purge + "?wait=0"), "");
+    while (reply.status() == 202) {
+      reply = user.send("POST", purge + "/wait?wait=60000", "");
+    }
+    reply.expect(200);
+  }
+
+  /** Appends that come at once, so that some share a version. */
+  private static void feed(ApiUser user) {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<CompletableFuture<Long>> versions =
+          IntStream.rangeClosed(51, 70)
+              .mapToObj(n ->
+                  CompletableFuture.supplyAsync(
+                      () -> StoredFolder.feed(user, n).expect(201).path("version").asLong(),
+                      threads))
+              .toList();
+      assertThat(versions.stream().map(CompletableFuture::join).distinct())
+          .hasSizeLessThan(versions.size());
+    }
   }
 
   /** Two versions that share the chunks of a removed one. */
