@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the catalog checks when a backup or a restore of the data takes effect. */
 class BackupJobsTest {
@@ -162,6 +163,22 @@ class BackupJobsTest {
     assertThat(catalog.uploadStates(List.of(id))).containsExactly(Upload.State.DELETED);
     ingest(catalog, "doc");
     assertThat(catalog.versions("doc")).extracting(Version::getNumber).containsExactly(8L);
+  }
+
+  @Test
+  @ExpectedToFail("backups-05: a name that was ever written refuses a whole restore")
+  void anEarlyWriteThatIsRemovedIsNoObstacle() {
+    ingest(catalog, "doc");
+    catalog.removeDocument("doc");
+    assertThat(begin("key").reserve("backup", "doc", 7)).containsExactly("doc");
+  }
+
+  @Test
+  @ExpectedToFail("backups-06: what format 7 has shown in part can't be finished after a write")
+  void aRestoreThatFormat7HasShownInPartIsFinishedAfterAWrite() {
+    catalog.restore(Samples.restoreOf(catalog, "doc", 5));
+    ingest(catalog, "doc");
+    assertThat(begin("key").reserve("backup", "doc", 7)).containsExactly("doc");
   }
 
   @Test

@@ -7,7 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.backup.proto.BackupIndex;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.UsedKey;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.security.NodeIdentity;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -23,6 +28,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The loss of a whole cluster, through the HTTP API as the manual describes it. */
 class ClusterBackupTest {
@@ -72,6 +78,7 @@ class ClusterBackupTest {
       assertThat(admin.query("again", "doc", GROUPS).answer()).isEqualTo("3");
 
       admin.remove("/v1/documents/doc").expect(200);
+      awaitEndOfHolds(fresh);
       TestCluster.await(() -> fresh.heldFiles().stream().noneMatch(ClusterBackupTest::isChunk));
     }
   }
@@ -158,7 +165,7 @@ class ClusterBackupTest {
       slow.until(step -> step.path("temporary").asText().contains("chunk"));
       admin.remove("/v1/documents/doc").expect(200);
       new Call(admin, BACK_UP, "quick", Map.of("keep", 1)).end().expect(200);
-      slow.end().expect(200);
+      assertThat(slow.end().expect(200).path("documents").asInt()).isEqualTo(2);
       assertThat(whole()).hasSize(2);
       for (String id : whole()) {
         new Call(admin, "/v1/backups/verify", id, Map.of("backup", id)).end().expect(200);
@@ -248,6 +255,28 @@ class ClusterBackupTest {
     }
   }
 
+  @Test
+  @ExpectedToFail("backups-07: a write of an index that comes late lists a dropped backup")
+  void aBackupThatWasHeldUpIsNotListedOnceItsFilesAreDropped(@TempDir Path dir) {
+    try (var cluster = new TestCluster(dir)) {
+      ApiUser admin = upgraded(cluster);
+      admin.ingest("doc", "<r><a/></r>");
+      JsonNode late =
+          new Call(admin, BACK_UP, "late", Map.of())
+              .until(it ->
+                  it.path("action").asText().equals("write")
+                      && it.path("path").asText().startsWith("backups/"));
+      new Call(admin, BACK_UP, "late", Map.of("cancel", true)).end().expect(200);
+      admin.remove("/v1/documents/doc").expect(200);
+      admin.ingest("new", "<r><a/></r>");
+      new Call(admin, BACK_UP, "next", Map.of("keep", 1)).end().expect(200);
+      answer(late);
+      for (JsonNode id : run(admin, BACK_UP + "/list").path("backups")) {
+        new Call(admin, BACK_UP + "/verify", id.asText(), Map.of("backup", id)).end().expect(200);
+      }
+    }
+  }
+
   /** Makes an index as if its one version was removed between its moment and the list of IDs. */
   private void noteRemovalIn(String path) throws IOException {
     InputStream in = Objects.requireNonNull(folder.get(path)).newInput();
@@ -272,6 +301,21 @@ class ClusterBackupTest {
         .map(it -> it.substring("backups/".length()))
         .sorted()
         .toList();
+  }
+
+  /** A projection's build holds its source for a minute, however fast the host is. */
+  private static void awaitEndOfHolds(TestCluster cluster) {
+    List<String> uploads =
+        cluster.heldFiles().stream()
+            .filter(ClusterBackupTest::isChunk)
+            .map(it -> it.getName(it.getNameCount() - 2).toString().split("-", 2)[0])
+            .distinct()
+            .toList();
+    NodeConfig c1 = cluster.config("c1", Map.of());
+    try (Channels channels = new Channels(NodeIdentity.load(c1.secrets()));
+        Catalog catalog = RemoteCatalog.connect(channels, c1.catalogAddresses())) {
+      TestCluster.await(() -> !catalog.uploadStates(uploads).contains(Upload.State.REMOVED));
+    }
   }
 
   private static boolean isChunk(Path file) {
@@ -312,8 +356,14 @@ class ClusterBackupTest {
     }
 
     /** Goes on until it is asked for such a step, which it leaves for later. */
-    void until(Predicate<JsonNode> step) {
-      send(step).expect(202);
+    JsonNode until(Predicate<JsonNode> step) {
+      return send(step)
+          .expect(202)
+          .path("steps")
+          .valueStream()
+          .filter(step)
+          .findFirst()
+          .orElseThrow();
     }
 
     private ApiUser.Reply send(Predicate<JsonNode> stopsAt) {

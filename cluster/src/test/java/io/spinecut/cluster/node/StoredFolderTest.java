@@ -34,7 +34,16 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ParameterizedClass
 @ValueSource(
-    strings = {"1.zip", "2.zip", "3.zip", "3-appendix.zip", "4.zip", "4-catalog-6.zip", "5.zip", "5-release-0.6.zip"})
+    strings = {
+      "1.zip",
+      "2.zip",
+      "3.zip",
+      "3-appendix.zip",
+      "4.zip",
+      "4-catalog-6.zip",
+      "5.zip",
+      "5-release-0.6.zip"
+    })
 class StoredFolderTest {
   @Parameter String name = "";
   @TempDir Path dir;
@@ -204,7 +213,8 @@ class StoredFolderTest {
     if (hasPurge()) {
       expected.add("tally 0");
       TestCluster.await(() -> user.get("/v1/documents/tally/content").status() == 200);
-      assertThat(user.query("tally", "tally", TOTAL).answer()).isEqualTo("2485");
+      assertThat(user.get("/v1/documents/tally/content").body().strip().split("(?=<)"))
+          .containsExactlyInAnyOrder(StoredFolder.xml(70).split("(?=<)"));
       user.get("/v1/documents/tally/content?version=1").expect(404);
       assertThat(user.get("/v1/documents/tally/content?version=2").body())
           .isEqualToIgnoringNewLines(StoredFolder.xml(50));
