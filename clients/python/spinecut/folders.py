@@ -10,36 +10,61 @@ from .errors import SpinecutError
 _MARKER = re.compile(
     r"_SUCCESS|_(common_)?metadata|_(started|committed)_(vacuum)?\d+|\..+\.crc|.*_\$folder\$"
 )
-_STAGING = re.compile(r"_temporary|\.(spark|hive)-staging.*|__magic.*|_tmp\..*")
-_LOGS = {
-    "_delta_log/*": "a Delta table",
-    ".hoodie/*": "a Hudi table",
-    "metadata/*.metadata.json*": "an Iceberg table",
-    "_spark_metadata/*": "the output of a Spark stream",
-}
+# Only as those tools spell them, since the user has named the files.
+_STAGING = re.compile(
+    r"(^|/)(_temporary/(\d+|_?attempt_[^/]*)|\.(spark|hive)-staging[^/]*|__magic(_job-[^/]*)?"
+    r"|_(task_)?tmp\.(-ext-\d+|\d+_\d+|(base|delta)_[\d_]+))/"
+)
+_IN_PARTITIONS = r"([^/=]+=[^/]*/)*[^/]*"
+# A kind of table, its log's folder, the files in that, and the paths of its data files.
+_LOGS = (
+    ("a Delta table", "_delta_log", ".*", rf".*\.parquet|{_IN_PARTITIONS}"),
+    ("a Hudi table", ".hoodie", ".*", rf".*\.parquet|{_IN_PARTITIONS}"),
+    (
+        "an Iceberg table",
+        "metadata",
+        r"(v\d+|\d+-[\da-f-]{36})(\.gz)?\.metadata\.json(\.gz)?",
+        rf"(data/.*|{_IN_PARTITIONS})\.parquet",
+    ),
+    ("the output of a Spark stream", "_spark_metadata", ".*", _IN_PARTITIONS),
+)
 
 
-def is_marker(path: Path) -> bool:
-    """Whether Spark, Hive or Hadoop has left it beside its output, and it is none of the rows."""
-    return bool(_MARKER.fullmatch(path.name)) or any(map(_STAGING.fullmatch, path.parent.parts))
+def markers_among(files: Sequence[Path]) -> set[Path]:
+    """Those that Spark, Hive or Hadoop has left beside its output, and that are none of the rows.
+
+    A folder that all of the files lie in is meant, whatever its name.
+    """
+    paths = [Path(os.path.abspath(file)) for file in files]
+    shared = len(os.path.commonprefix([path.parent.parts for path in paths]))
+    return {
+        file
+        for file, path in zip(files, paths)
+        if _MARKER.fullmatch(path.name) or _STAGING.search("/".join(path.parts[shared:]))
+    }
 
 
 def require_no_table_log(files: Sequence[Path]) -> None:
     """Refuses several data files of a table whose log says which of them count."""
-    for folder in {_above_partitions(file) for file in files} if len(files) > 1 else ():
-        for pattern, kind in _LOGS.items():
-            table = folder.parent if "Iceberg" in kind and folder.name == "data" else folder
-            if any(table.glob(pattern)):
+    paths = [Path(os.path.abspath(file)) for file in files] if len(files) > 1 else []
+    for table in {folder for path in paths for folder in path.parents}:
+        for kind, log, entry, data in _LOGS:
+            if _has_entry(table / log, entry) and any(
+                re.fullmatch(data, path.relative_to(table).as_posix(), re.DOTALL)
+                for path in paths
+                if table in path.parents
+            ):
                 message = (
                     f"{table} is {kind}. Only its log says which files count, and the others have"
-                    " deleted or doubled rows. Write its rows to a folder of plain Parquet files,"
-                    " and ingest that"
+                    " deleted or doubled rows. Write its rows to plain Parquet files outside that"
+                    " folder, and ingest those"
                 )
                 raise SpinecutError("UNKNOWN_FORMAT", message, False)
 
 
-def _above_partitions(file: Path) -> Path:
-    return next(each for each in Path(os.path.abspath(file)).parents if "=" not in each.name)
+def _has_entry(folder: Path, pattern: str) -> bool:
+    names = os.listdir(folder) if os.path.isdir(folder) and os.access(folder, os.R_OK) else []
+    return any(re.fullmatch(pattern, name, re.DOTALL) for name in names)
 
 
 def partitioned(name: str) -> str:

@@ -15,7 +15,7 @@ from typing import IO, TYPE_CHECKING, Any, Union
 from urllib.parse import quote
 
 from .errors import SpinecutError
-from .folders import is_marker, partitioned, require_no_table_log
+from .folders import markers_among, partitioned, require_no_table_log
 from .libraries import if_imported
 
 if TYPE_CHECKING:
@@ -124,8 +124,9 @@ def open_sources(
 ) -> Source | Form:
     """What can be read only once is first copied to a file, which `cleanup` deletes."""
     if isinstance(given, (list, tuple)):
-        data = [each for each in given if not _is_marker(each)]
-        require_no_table_log([Path(each) for each in data if isinstance(each, (str, os.PathLike))])
+        markers = markers_among(_paths(given))
+        data = [each for each in given if markers.isdisjoint(_paths([each]))]
+        require_no_table_log(_paths(data))
         return Form([_open(each, cleanup) for each in data or given])
     source = _open(given, cleanup)
     # Only a form takes the name along.
@@ -133,8 +134,8 @@ def open_sources(
     return Form([source]) if is_table and partitioned(source.name) else source
 
 
-def _is_marker(given: Content) -> bool:
-    return isinstance(given, (str, os.PathLike)) and is_marker(Path(given))
+def _paths(given: Sequence[Content]) -> list[Path]:
+    return [Path(each) for each in given if isinstance(each, (str, os.PathLike))]
 
 
 def _as_filename(path: str) -> str:

@@ -214,6 +214,17 @@ class SourcesTest(unittest.TestCase):
         (self.folder / "_delta_log/0.json").touch()
         self.assertRaisesRegex(SpinecutError, "a Delta table", self.client.ingest, "delta", files)
 
+    def test_named_files_count_unless_a_log_above_them_covers_them(self) -> None:
+        names = ["_tmp.export/a.csv", "data/b.csv", "data/_SUCCESS", "us/a.parquet", "de/b.parquet"]
+        names += ["metadata/b.csv.metadata.json", ".hoodie/hoodie.properties"]
+        files = [self.folder / "trips" / name for name in names]
+        for file in files:
+            file.parent.mkdir(parents=True, exist_ok=True)
+            file.write_text("n,m\n1,2\n")
+        self.client.ingest("named", files[:3])
+        self.assertEqual(self.client.scalar("named", "sum(/json/_/n)"), 2)
+        self.assertRaisesRegex(SpinecutError, "a Hudi table", self.client.ingest, "t", files[3:5])
+
     def test_options_are_not_sent_to_a_release_that_would_pass_over_them(self) -> None:
         error = {"code": "NO_SUCH_ROUTE", "message": "no such route", "retryable": False}
         with proxy_to(cluster().urls[0]) as proxy:

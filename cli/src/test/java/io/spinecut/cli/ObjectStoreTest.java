@@ -128,10 +128,15 @@ final class ObjectStoreTest {
       String log = put("lake/t/_delta_log/0.jsonl", rows(0, 1));
       assertThat(trial.refusal(URL + "lake/**part*")).contains("lake/t/ is a Delta table");
       var _ = put("lake/t/day=1/part-0.jsonl", rows(0, 1));
-      var _ = put("lake/i/data/day=1/part-0.jsonl", rows(0, 1));
+      var _ = put("lake/i/data/day=1/part-0.parquet", rows(0, 1));
       var _ = put("lake/i/metadata/v1.metadata.json", "{}");
       assertThat(trial.refusal(URL + "lake/t/part-*")).contains("lake/t/ is a Delta table");
       assertThat(trial.refusal(URL + "lake/t/day=1/")).contains("lake/t/ is a Delta table");
+      assertThat(trial.refusal(URL + "lake/i/data/")).contains("lake/i/ is an Iceberg table");
+      var _ = put("lake/t/0a/part-0.parquet", "");
+      assertThat(trial.refusal(URL + "lake/t/0a/")).contains("lake/t/ is a Delta table");
+      trial.assertSame("lake/i/*/*.jsonl", List.of(put("lake/i/export/0.jsonl", rows(0, 1))));
+      IntStream.range(0, 1_000).parallel().forEach(i -> put("lake/i/metadata/snap-" + i, ""));
       assertThat(trial.refusal(URL + "lake/i/data/")).contains("lake/i/ is an Iceberg table");
       trial.assertSame("lake/t/_delta_log/", List.of(log));
       assertThat(trial.refusal(URL + "many/*.csv")).contains("nothing matches");

@@ -25,7 +25,9 @@ final class FormSource implements Source {
     if (files.isEmpty()) {
       throw new IllegalArgumentException("an upload needs at least one file");
     }
-    for (Path file : files) {
+    List<Path> data = TableFiles.withoutMarkers(files);
+    TableFiles.requireNoLog(data);
+    for (Path file : data) {
       addPart(file, Source.of(file));
     }
     add("--" + boundary + "--\r\n");

@@ -47,7 +47,10 @@ public interface Source {
     return JsonObject.EMPTY;
   }
 
-  /** Files of one format, compressed or not, that make one version under the first one's root. */
+  /**
+   * Files of one format, compressed or not, that make one version under the first one's root.
+   * {@link TableFiles} says which are left out or refused.
+   */
   static Source of(List<Path> files) throws IOException {
     return new FormSource(files);
   }

@@ -29,6 +29,18 @@ class TableDoubtsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {",", "\t"})
+  void totalsAboveWhatIsCutAreNoRow(String separator) {
+    for (String end : List.of("/,/", "/\u001a", "///Source: us/", "\r/,\r/\r/")) {
+      String table = (SALES + "Total,60" + end).replace(",", separator);
+      Matcher advice =
+          Pattern.compile("--skip-last [1-9]").matcher(convert("--skip-last 1", table));
+      assertThat(advice.find()).as(table).isTrue();
+      assertThat(convert(advice.group(), table)).as(table).isEqualTo(SOLD);
+    }
+  }
+
   @Test
   void theLinesOfAQuotedCellCountInThatAdvice() {
     String table = "item,n,note/pen,10,/ink,20,/Total,30,\"net/of tax\"/";
@@ -65,6 +77,8 @@ class TableDoubtsTest {
   @Test
   void thePointsOfAddressesAndVersionsGroupNoDigits() {
     assertThat(convert("--decimal ,", "host;n/192.168.100.101;1,5/"))
+        .contains("--type host=string");
+    assertThat(convert("--decimal ,", "host;n/192.168.001.010;1/192.168.100.101;1,5/"))
         .contains("--type host=string");
     assertThat(convert("--decimal ,", "version;n/2;1/1.100;1,5/"))
         .contains("--type version=string");

@@ -2,7 +2,6 @@ package io.spinecut.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.formats.input.ConvertedText;
 import io.spinecut.formats.input.InputFormat;
@@ -11,12 +10,8 @@ import io.spinecut.formats.input.JobMarkers;
 import io.spinecut.formats.input.Reading;
 import io.spinecut.formats.input.TableLog;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,24 +46,25 @@ class TableFoldersTest {
 
   @ParameterizedTest
   @CsvSource({
-    "_delta_log/0.json, day=1, Delta",
-    ".hoodie/hoodie.properties, ., Hudi",
-    "metadata/v1.metadata.json, data/day=1, Iceberg",
-    "_spark_metadata/0, ., Spark stream"
+    "_delta_log/0.json, day=1/a.parquet, Delta",
+    "_delta_log/0.json, 0a/a.parquet, Delta",
+    ".hoodie/hoodie.properties, a.parquet, Hudi",
+    ".hoodie/hoodie.properties, 2024/01/05/a.parquet, Hudi",
+    "metadata/v1.metadata.json, data/day=1/a.parquet, Iceberg",
+    "metadata/00001-8b7e1f0a-3c52-4d19-9a44-6f2d0c1e5b73.metadata.json, data/0f/a.parquet, Iceberg",
+    "_spark_metadata/0, a.csv, Spark stream"
   })
-  void aTableWithALogIsRefusedByName(String log, String data, String name, @TempDir Path table)
-      throws IOException {
-    List<Path> files =
-        List.of(table.resolve(data + "/a.parquet"), table.resolve(data + "/b.parquet"));
-    Files.createDirectories(table.resolve("metadata"));
-    Files.createFile(table.resolve("metadata/notes.json"));
-    TableLog.requireNone(files);
-    assertThat(TableLog.tableOf("t/metadata/notes.json")).isEmpty();
+  void aTableWithALogIsRefusedByName(String log, String data, String name) {
+    TableLog.Table table = TableLog.tableOf("s3://lake/t/" + log).orElseThrow();
+    assertThat(table.holds("s3://lake/t/" + data)).isTrue();
+    assertThat(table.holds("s3://lake/t/export/a.csv")).isFalse();
+    assertThat(TableLog.possibleAbove("s3://lake/t/" + data)).contains(table);
+    assertThat(table.refusal()).hasMessageContainingAll("s3://lake/t/ is", name);
+  }
 
-    Files.createDirectories(table.resolve(log).getParent());
-    Files.createFile(table.resolve(log));
-    assertThatThrownBy(() -> TableLog.requireNone(files)).hasMessageContaining(name);
-    assertThat(TableLog.tableOf("t/" + log).orElseThrow().refusal("s3://lake/"))
-        .hasMessageContainingAll("s3://lake/t/ is", name);
+  @Test
+  void aSidecarIsNoLog() {
+    assertThat(TableLog.tableOf("t/metadata/notes.json")).isEmpty();
+    assertThat(TableLog.tableOf("t/metadata/a.parquet.metadata.json")).isEmpty();
   }
 }

@@ -256,11 +256,19 @@ public final class Query {
    * Throws {@code UNKNOWN_NAME} if it selects a name that occurs nowhere in the documents where it
    * looks for that.
    *
+   * @param listsTargets whether fewer items mean fewer changes, so that they are no loss
    * @param isKnown tells the names that need no search, and is asked once for each
    * @param runner answers a query on the same versions as this one
    */
-  public void requireNames(Predicate<UsedName> isKnown, Function<Query, Result> runner) {
-    DeepStack.run(isDeep, () -> UsedName.in(written, documentNames()))
+  public void requireNames(
+      boolean listsTargets, Predicate<UsedName> isKnown, Function<Query, Result> runner) {
+    DeepStack.run(
+            isDeep || !written.functions().isEmpty(),
+            () ->
+                NameFinder.namesIn(
+                    written,
+                    documentNames(),
+                    listsTargets ? OptionalNames.in(written.body()) : Set.of()))
         .forEach((name, step) -> {
           if (!isKnown.test(name)) {
             name.requirePresent(this, step, runner);

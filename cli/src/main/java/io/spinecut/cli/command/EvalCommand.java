@@ -5,6 +5,7 @@ import io.spinecut.cli.option.ByteSize;
 import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.SkippedReport;
 import io.spinecut.cli.output.Terminal;
+import io.spinecut.client.TableFiles;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
@@ -128,7 +129,7 @@ final class EvalCommand extends BaseCommand {
   }
 
   private LocalDocument ingest(SourceOptions input, List<Path> given) throws IOException {
-    List<Path> files = SourceOptions.withoutMarkers(given);
+    List<Path> files = TableFiles.withoutMarkers(given);
     Reading reading = input.reading(files);
     IngestOptions options =
         IngestOptions.of(reading.stored())

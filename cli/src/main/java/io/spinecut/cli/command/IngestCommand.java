@@ -16,6 +16,7 @@ import io.spinecut.client.JsonObject;
 import io.spinecut.client.Parts;
 import io.spinecut.client.Source;
 import io.spinecut.client.SpinecutClient;
+import io.spinecut.client.TableFiles;
 import io.spinecut.client.Upload;
 import io.spinecut.cluster.api.SkippedJson;
 import io.spinecut.formats.input.Reading;
@@ -158,7 +159,7 @@ final class IngestCommand extends ClientCommand {
   }
 
   private DocumentVersion sendFiles(Meter meter) throws IOException {
-    List<Path> files = SourceOptions.withoutMarkers(given.stream().map(Path::of).toList());
+    List<Path> files = TableFiles.withoutMarkers(given.stream().map(Path::of).toList());
     Path file = files.getLast();
     if (!file.equals(SourceOptions.STANDARD_INPUT)
         && Files.notExists(file)

@@ -3,11 +3,10 @@ package io.spinecut.cli.command;
 import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Source;
+import io.spinecut.client.TableFiles;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.input.InputFormat;
-import io.spinecut.formats.input.JobMarkers;
 import io.spinecut.formats.input.Reading;
-import io.spinecut.formats.input.TableLog;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.tree.error.SpinecutException;
@@ -57,17 +56,11 @@ final class SourceOptions {
 
   static final Path STANDARD_INPUT = Path.of("-");
 
-  /** A shell's glob brings Spark's markers along. One that is all there is was meant. */
-  static List<Path> withoutMarkers(List<Path> files) {
-    List<Path> data = files.stream().filter(it -> !JobMarkers.isMarker(it.toString())).toList();
-    return data.isEmpty() ? files : data;
-  }
-
   static List<ConvertedSource.Named> open(List<Path> files, Terminal terminal) throws IOException {
     if (Collections.frequency(files, STANDARD_INPUT) > 1) {
       throw new UsageException("only one FILE can be standard input");
     }
-    TableLog.requireNone(files);
+    TableFiles.requireNoLog(files);
     List<ConvertedSource.Named> sources = new ArrayList<>();
     for (Path file : files) {
       String name = file.equals(STANDARD_INPUT) ? "standard input" : file.toString();

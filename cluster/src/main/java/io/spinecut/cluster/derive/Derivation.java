@@ -61,6 +61,11 @@ public non-sealed interface Derivation extends Recipe {
   /** What it reads. */
   Query query();
 
+  /** The part of that query which decides what is kept. */
+  default Query selection() {
+    return query();
+  }
+
   @Override
   default List<Query> queries() {
     return List.of(query());

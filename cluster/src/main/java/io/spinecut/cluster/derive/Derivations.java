@@ -399,10 +399,13 @@ public final class Derivations implements AutoCloseable {
     Derivation.Outcome outcome;
     try (var source = new StoredSource(versions, uploads.exports(), job.crew, runner)) {
       outcome = derivation.draft(source, job.crew);
-      // A nest keeps rows whose parent is missing, and refuses those without an id.
-      if (derivation instanceof Listing && request.readsItsTarget()) {
+      if (request.readsItsTarget()) {
         MisspeltNames.requireNone(
-            derivation.queries(), versions, job.assembly.manifestOf(versions.own()), runner);
+            List.of(derivation.selection()),
+            false,
+            versions,
+            job.assembly.manifestOf(versions.own()),
+            runner);
       }
     }
     job.crew.begin("sealing");

@@ -15,13 +15,21 @@ import java.util.List;
 final class MisspeltNames {
   private MisspeltNames() {}
 
-  /** {@code own} is the manifest of the version that the queries are sent to. */
+  /**
+   * {@code own} is the manifest of the version that the queries are sent to. They list an update's
+   * targets, or else what is to be kept.
+   */
   static void requireNone(
-      List<Query> queries, QueryVersions versions, Manifest own, StoredSource.Runner runner) {
+      List<Query> queries,
+      boolean listTargets,
+      QueryVersions versions,
+      Manifest own,
+      StoredSource.Runner runner) {
     List<Description.Name> counted =
         own.description().names().stream().filter(it -> it.count() > 0).toList();
     for (Query query : queries) {
       query.requireNames(
+          listTargets,
           used ->
               used.isOwn()
                   && counted.stream()

@@ -64,6 +64,12 @@ public final class Nest implements Derivation {
     return query;
   }
 
+  /** Rows whose parent is missing are kept, and those without an id are refused. */
+  @Override
+  public Query selection() {
+    return Query.parse("count((%s))".formatted(rows));
+  }
+
   @Override
   public Outcome draft(Source source, Crew crew) {
     if (source.isXml() && children.isPresent()) {

@@ -118,7 +118,7 @@ public final class Updating implements Recipe {
               .boxed()
               .collect(Collectors.toSet());
       if (!edited.isEmpty()) {
-        MisspeltNames.requireNone(listings, versions, base, runner);
+        MisspeltNames.requireNone(listings, true, versions, base, runner);
       }
       Revising.Performer performer =
           (task, request, worker) -> {

@@ -155,7 +155,7 @@ final class ObjectStore implements Server {
       var page = patience.persist(source, () -> page(source, request.build()));
       for (S3Object object : page.contents()) {
         String below = object.key().substring(Math.min(folder.length(), object.key().length()));
-        TableLog.tableOf(below).ifPresent(tables::add);
+        TableLog.tableOf(place + below).ifPresent(tables::add);
         boolean isData = !object.key().endsWith("/") && !JobMarkers.isMarker(below);
         if (isData && matches(glob, object.key())) {
           files.add(
@@ -166,8 +166,8 @@ final class ObjectStore implements Server {
       request.continuationToken(page.nextContinuationToken());
     }
     for (TableLog.Table table : tables) {
-      if (files.stream().anyMatch(it -> it.getUrl().startsWith(place + table.folder()))) {
-        throw table.refusal(place);
+      if (table.folder().startsWith(place) && holdsAny(table, files)) {
+        throw table.refusal();
       }
     }
     // Not every store lists in this order.
@@ -178,33 +178,50 @@ final class ObjectStore implements Server {
   }
 
   /** Refuses a part of a table, such as one partition, whose listing doesn't reach the log. */
-  void requireNoLogAround(String source, Predicate<String> isAllowed, Patience patience) {
+  void requireNoLogAround(
+      String source, List<RemoteFile> files, Predicate<String> isAllowed, Patience patience) {
     String glob = source.endsWith("/") ? source + "**" : source;
     Matcher wildcard = WILDCARD.matcher(glob);
     if (!wildcard.find()) {
       return;
     }
     String listed = glob.substring(0, wildcard.start());
-    for (String log : TableLog.placesAround(listed.substring(0, listed.lastIndexOf('/') + 1))) {
-      if (!log.startsWith(listed) && isAllowed.test(log)) {
-        for (String url : firstKeys(log, patience)) {
-          if (TableLog.tableOf(url).orElse(null) instanceof TableLog.Table table) {
-            throw table.refusal("");
-          }
-        }
+    for (TableLog.Table table : TableLog.possibleAbove(listed)) {
+      String log = table.logFolder();
+      if (!log.startsWith(listed)
+          && isAllowed.test(log)
+          && holdsAny(table, files)
+          && hasLog(table, patience)) {
+        throw table.refusal();
       }
     }
   }
 
+  private static boolean holdsAny(TableLog.Table table, List<RemoteFile> files) {
+    return files.stream().map(RemoteFile::getUrl).anyMatch(table::holds);
+  }
+
   /** The workers' keys may allow less than the settings do. */
-  private Set<String> firstKeys(String folder, Patience patience) {
+  private boolean hasLog(TableLog.Table table, Patience patience) {
+    String log = table.logFolder();
     try {
-      return patience.persist(folder, () -> listPage(folder, "")).getLengthsMap().keySet();
+      for (String next = ""; ; ) {
+        String token = next;
+        ObjectList page = patience.persist(log, () -> listPage(log, token));
+        if (page.getLengthsMap().keySet().stream()
+            .anyMatch(url -> TableLog.tableOf(url).equals(Optional.of(table)))) {
+          return true;
+        }
+        next = page.getNextPage();
+        if (next.isEmpty()) {
+          return false;
+        }
+      }
     } catch (SpinecutException e) {
       if (!e.code().equals("SOURCE_REFUSED")) {
         throw e;
       }
-      return Set.of();
+      return false;
     }
   }
 

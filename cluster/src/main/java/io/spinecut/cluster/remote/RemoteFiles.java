@@ -67,7 +67,7 @@ public final class RemoteFiles {
     }
     if (server instanceof ObjectStore objects) {
       Prefixes allowed = new RemoteSettings(settingsFile).prefixes(documents);
-      objects.requireNoLogAround(source, allowed::allows, patience(fetched));
+      objects.requireNoLogAround(source, found, allowed::allows, patience(fetched));
     }
     found.stream()
         .filter(file -> BackupNames.occurIn(file.getUrl()))

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that would do more than their senders meant, or are no longer allowed to. */
 class ClusterWritesTest {
@@ -49,6 +50,15 @@ class ClusterWritesTest {
           delete nodes /json/_[not(qty = doc('kept')/json/_/qty)] ~ doc('kept') is named 'qty'
           let $k := doc('kept')/json/_ return delete nodes /json/_[not(qty = $k/qty)] ~ doc('kept')
           delete nodes /json/_[not(doc('wide')/json/k1999 = doc('wide')/json/k2000)] ~ 'k2000'
+          delete nodes /json/_[not(*[name() = 'due dat' and . = 1])] ~ 'due dat'
+          delete nodes /json/_/*[not(name() = ('qty', 'stauts'))] ~ 'stauts'
+          delete nodes /json/_/*[name() != 'qty' and name() != 'stauts'] ~ 'stauts'
+          let $k := 'stauts' for $c in /json/_/* where name($c) ne $k return delete node $c ~ 'stauts'
+          declare function local:ok($r) { $r/n = doc('kept')/json/_/n }; delete nodes /json/_[not(local:ok(.))] ~ the document is named 'n'
+          declare function local:k() { doc('kept')/json/_ }; delete nodes /json/_[not(qty = local:k()/qty)] ~ doc('kept') is named 'qty'
+          delete nodes /json/_/(* except stauts) ~ 'stauts'
+          delete nodes (/json/_[stauts = 'active' or qty = 7])[1] ~ 'stauts'
+          delete nodes /json/_[(stauts = 'active') = false()] ~ 'stauts'
           """)
   void anUpdateWithAMisspeltNameChangesNothing(String update, String cause) {
     long version = storeOrders();
@@ -73,6 +83,12 @@ class ClusterWritesTest {
           delete nodes /json/_[not(qty = doc('kept')/json/_/n)] ~ 1
           delete nodes /json/_[qty = (doc('kept') | /)/json/_/n] ~ 1
           delete nodes /json/_[qty > doc('wide')/json/k1999] ~ 2
+          delete nodes (/json/_/qty, /json/_/ssn) ~ 2
+          (delete nodes /json/_/qty, delete nodes /json/_[ssn = 1]) ~ 2
+          delete nodes /json/_/*[name() = ('qty', 'ssn')] ~ 2
+          delete nodes /json/_/*[not(name() = ('qty', 'due date'))] ~ 2
+          delete nodes /json/_/(* | @*)[name() != 'qty'] ~ 4
+          declare function local:ok($r) { $r/qty = doc('kept')/json/_/n }; delete nodes /json/_[not(local:ok(.))] ~ 1
           """)
   void oneWithoutTargetsOrWithNamesThatOccurIsCarriedOut(String update, int deleted) {
     storeOrders();
@@ -87,6 +103,34 @@ class ClusterWritesTest {
     assertThat(admin.post("/v1/documents/orders/from-query", rewrite).refusal(400))
         .isEqualTo("UNKNOWN_NAME");
     admin.post("/v1/documents/none-of-them/from-query", rewrite).expect(201);
+  }
+
+  @Test
+  @ExpectedToFail("a name passes if it occurs at any level of the document")
+  void aNameAtAnotherLevelIsMisspeltToo() {
+    admin.send("PUT", "/v1/documents/levels?format=json", "[{\"o\":{\"k\":1}}]").expect(201);
+    var update = Map.of("query", "delete nodes /json/_[not(k = 1)]");
+    assertThat(admin.post("/v1/documents/levels/update", update).status()).isEqualTo(400);
+  }
+
+  @Test
+  void norDoesANest() {
+    String path = "/v1/documents/posts";
+    admin.send("PUT", path + "?format=csv", "id,parent,status\n1,,open\n2,1,open\n").expect(201);
+    String rows = "/json/_[id = 1 or stauts = 'open']";
+    var nest = Map.of("document", "posts", "rows", rows, "id", "id", "parent", "parent");
+    assertThat(admin.post(path + "/from-rows", nest).refusal(400)).isEqualTo("UNKNOWN_NAME");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'[{\"id\":1}]', []", "[], '[{\"id\":1}]'"})
+  void aDocumentWithoutRowsMayLackAnyName(String rows, String changes) {
+    admin.send("PUT", "/v1/documents/rows?format=json", rows).expect(201);
+    admin.send("PUT", "/v1/documents/changes?format=json", changes).expect(201);
+    String upsert = "(/json/_[not(id = doc('changes')/json/_/id)], doc('changes')/json/_)";
+    admin
+        .post("/v1/documents/rows/from-query", Map.of("document", "rows", "query", upsert))
+        .expect(201);
   }
 
   @Test

@@ -17,6 +17,10 @@ final class ColumnFindings {
   private static final Pattern ADDRESS =
       Pattern.compile("\\d{1,3}(\\.(1\\d\\d|2[0-4]\\d|25[0-5])){3}");
 
+  /** One such as 192.168.001.010 may be either, so it settles nothing. */
+  private static final Pattern ADDRESS_OR_AMOUNT =
+      Pattern.compile("\\d{1,3}(\\.([01]\\d\\d|2[0-4]\\d|25[0-5])){3}");
+
   private final Set<Cell> cells = EnumSet.noneOf(Cell.class);
 
   /** The first number such as 3.10, or empty. */
@@ -67,7 +71,7 @@ final class ColumnFindings {
       if (mayBeVersion ? number.matches("\\d++\\.[\\d.]++") : ADDRESS.matcher(number).matches()) {
         dotted = dotted.isEmpty() ? CsvColumn.shown(number) : dotted;
       } else {
-        hasPlainAmount = !mayBeVersion;
+        hasPlainAmount = !mayBeVersion && !ADDRESS_OR_AMOUNT.matcher(number).matches();
       }
     }
   }

@@ -160,6 +160,11 @@ final class CsvRecords {
         .flatMap(it -> it.lastLines().lines().filter(line -> !line.isBlank()).findFirst());
   }
 
+  /** The last line that {@code --skip-last} has left out, or 0, once all records have been read. */
+  long lastSkippedLine() {
+    return leading == null ? 0 : leading.lastLine();
+  }
+
   /** Where the record starts. */
   long line() {
     return cells.line;

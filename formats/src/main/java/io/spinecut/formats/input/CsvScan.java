@@ -41,9 +41,18 @@ final class CsvScan {
         addRow();
       }
     }
-    if (options.skipLast() == null) {
-      totals.requireNoneAtEnd(lastLine);
+    if (!isSettledAtEnd()) {
+      totals.requireNoneAtEnd(Math.max(lastLine, records.lastSkippedLine()));
     }
+  }
+
+  /** A {@code --skip-last} that has cut no totals may have cut only what is below them. */
+  private boolean isSettledAtEnd() {
+    return Integer.valueOf(0).equals(options.skipLast())
+        || records
+            .firstOfLastLines()
+            .filter(line -> CsvTotals.isLabelled(line, records.separator()))
+            .isPresent();
   }
 
   private void requireNoHeading() {

@@ -15,7 +15,7 @@ public final class JobMarkers {
 
   private JobMarkers() {}
 
-  /** The path should start below the folders that the user has named. */
+  /** For a key of a listing, from below the folders that the user has named. */
   public static boolean isMarker(String path) {
     return MARKER.matcher(path.substring(path.lastIndexOf('/') + 1)).matches()
         || STAGING.matcher(path).find();

@@ -28,6 +28,7 @@ final class LeadingLines extends Reader {
   private @Nullable String separator;
 
   private boolean hasGiven;
+  private long givenLines;
 
   LeadingLines(Reader source, int dropped, @Nullable String separator, LongConsumer heap) {
     this.separator = separator;
@@ -45,7 +46,9 @@ final class LeadingLines extends Reader {
     }
     int count = Math.min(length, safe - next);
     System.arraycopy(chars, next, into, at, count);
-    next += count;
+    for (int end = next + count; next < end; next++) {
+      givenLines += endsLine(next) ? 1 : 0;
+    }
     hasGiven = true;
     return count;
   }
@@ -61,6 +64,15 @@ final class LeadingLines extends Reader {
   /** The lines that were left out, once the text has been read to its end. */
   String lastLines() {
     return new String(chars, safe, limit - safe);
+  }
+
+  /** The number of the last line that counts, once the text has been read to its end. */
+  long lastLine() {
+    return givenLines + dropped;
+  }
+
+  private boolean endsLine(int at) {
+    return chars[at] == '\n' || (chars[at] == '\r' && chars[at + 1] != '\n');
   }
 
   private boolean fill() throws IOException {
@@ -97,8 +109,7 @@ final class LeadingLines extends Reader {
   private int startOfLastLines() {
     int at = endOfFilledLines() - 1;
     for (int ends = 0; at >= 0; at--) {
-      boolean endsLine = chars[at] == '\n' || (chars[at] == '\r' && chars[at + 1] != '\n');
-      if (endsLine && ++ends == dropped) {
+      if (endsLine(at) && ++ends == dropped) {
         break;
       }
     }

@@ -1,40 +1,53 @@
 package io.spinecut.formats.input;
 
 import io.spinecut.tree.error.SpinecutException;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * A format of tables whose log says which of a folder's files count. The others hold rows that have
- * been deleted or replaced, or were never committed.
+ * been deleted or replaced, or were never committed. This is for an object store's keys. The
+ * clients have the same rules for local files.
  */
 public enum TableLog {
-  DELTA("a Delta table", "_delta_log", ".*"),
-  HUDI("a Hudi table", ".hoodie", ".*"),
-  ICEBERG("an Iceberg table", "metadata", "[^/]*\\.metadata\\.json(\\.gz)?"),
-  STREAMING("the output of a Spark stream", "_spark_metadata", ".*");
+  DELTA("a Delta table", "_delta_log", ".*", ".*\\.parquet|([^/=]++=[^/]*+/)*+[^/]*"),
+  HUDI("a Hudi table", ".hoodie", ".*", ".*\\.parquet|([^/=]++=[^/]*+/)*+[^/]*"),
+  ICEBERG(
+      "an Iceberg table",
+      "metadata",
+      "(v\\d+|\\d+-[\\da-f-]{36})(\\.gz)?\\.metadata\\.json(\\.gz)?",
+      "(data/.*|([^/=]++=[^/]*+/)*+[^/]*)\\.parquet"),
+  STREAMING("the output of a Spark stream", "_spark_metadata", ".*", "([^/=]++=[^/]*+/)*+[^/]*");
 
-  /** A table, by its folder with a slash at the end, or empty for the top. */
+  /** A table, by its folder with a slash at the end. */
   public record Table(String folder, TableLog log) {
-    public SpinecutException refusal(String place) {
+    /** Whether a path is that of one of its data files, by where it lies and how it ends. */
+    public boolean holds(String path) {
+      return path.startsWith(folder) && log.data.matcher(path.substring(folder.length())).matches();
+    }
+
+    public String logFolder() {
+      return folder + log.folder + "/";
+    }
+
+    public SpinecutException refusal() {
       return SpinecutException.invalid(
           "UNKNOWN_FORMAT",
-          "%s%s is %s. Only its log says which files count, and the others have deleted or doubled rows. Write its rows to a folder of plain Parquet files, and ingest that"
-              .formatted(place, folder, log.description));
+          "%s is %s. Only its log says which files count, and the others have deleted or doubled rows. Write its rows to plain Parquet files outside that folder, and ingest those"
+              .formatted(folder, log.description));
     }
   }
 
   private final String description;
   private final String folder;
   private final Pattern entry;
+  private final Pattern data;
 
-  TableLog(String description, String folder, String files) {
+  TableLog(String description, String folder, String files, String data) {
+    this.data = Pattern.compile(data, Pattern.DOTALL);
     this.description = description;
     this.folder = folder;
     this.entry = Pattern.compile("(?s)(?:^|(?<=/))" + Pattern.quote(folder) + "/" + files + "$");
@@ -51,48 +64,15 @@ public enum TableLog {
     return Optional.empty();
   }
 
-  /** Where a log would be if a folder, which ends with a slash, held data files of its table. */
-  public static List<String> placesAround(String folder) {
-    String table = folder.replaceFirst("(?<=/)([^/=]++=[^/]*+/)++$", "");
-    return Stream.of(values())
-        .map(log ->
-            (log == ICEBERG ? table.replaceFirst("(?<=/)data/$", "") : table) + log.folder + "/")
-        .toList();
-  }
-
-  /** Refuses several data files of such a table, as a shell's glob gives them. */
-  public static void requireNone(List<Path> files) throws IOException {
-    if (files.size() < 2) {
-      return;
-    }
-    for (Path table : files.stream().map(TableLog::tableFolder).distinct().toList()) {
+  /** The tables that a URL's folders would be, if they had a log. */
+  public static List<Table> possibleAbove(String url) {
+    List<Table> tables = new ArrayList<>();
+    int host = url.indexOf("//") + 2;
+    for (int at = url.indexOf('/', host); at >= 0; at = url.indexOf('/', at + 1)) {
       for (TableLog log : values()) {
-        if (log.isIn(table)) {
-          throw new Table("", log).refusal(table.toString());
-        }
+        tables.add(new Table(url.substring(0, at + 1), log));
       }
     }
-  }
-
-  /** The folder above the partitions that a file lies in. */
-  private static Path tableFolder(Path file) {
-    Path folder = file.toAbsolutePath().normalize().resolve("..").normalize();
-    while (String.valueOf(folder.getFileName()).matches("(?s).*=.*")) {
-      folder = folder.resolve("..").normalize();
-    }
-    return folder;
-  }
-
-  private boolean isIn(Path table) throws IOException {
-    Path log =
-        this == ICEBERG && table.endsWith("data")
-            ? table.resolveSibling(folder)
-            : table.resolve(folder);
-    if (!Files.isDirectory(log)) {
-      return false;
-    }
-    try (Stream<Path> entries = Files.list(log)) {
-      return entries.anyMatch(it -> entry.matcher(folder + "/" + it.getFileName()).find());
-    }
+    return tables;
   }
 }
