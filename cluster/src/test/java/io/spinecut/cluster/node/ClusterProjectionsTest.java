@@ -117,6 +117,20 @@ class ClusterProjectionsTest {
   }
 
   @Test
+  void anAnswerPastTheSourcesLimitIsRight() {
+    String posts = lines(5_000, "<post by='ann'><tag>%04d</tag></post>"::formatted);
+    store("forum", "xml", "<forum>" + posts + "</forum>");
+    assertThat(add("forum", "/forum/post[.//tag]", "@by").path("state").asText())
+        .isEqualTo("ready");
+    String query =
+        "for $r in /forum/post group by $k := $r/@by return [string-length(string-join($r//tag))]";
+    Map<String, String> body = Map.of("document", "forum", "query", query);
+
+    assertThat(ask("", body).expect(200).at("/answer/rows/0/0").asInt()).isEqualTo(20_000);
+    assertThat(ask("&projections=false", body).body()).contains("TOO_MANY_ITEMS");
+  }
+
+  @Test
   void groupsAndDistinctCountsAreReadFromAProjectionOfSeveralChunks() {
     store("events", "jsonl", events(200_000));
     JsonNode projection = add("events", "/json/_", "user");
