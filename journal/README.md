@@ -239,6 +239,8 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [An independent check of the promises](independent-check.md)
 - [Checking the fixes of 0.5.0](checking-the-fixes-of-0.5.md)
 - [Reviewing the changes to fault tests in 0.6.0](checking-the-fixes-of-0.6.md)
+- [Checking the first fixes of 0.7.0](checking-the-fixes-of-0.7.md)
+- [The stored files of 0.6.0](the-stored-files-of-0.6.md)
 - [Tests that had been weakened](restored-checks.md)
 - [Promises that had been weakened](weakened-promises.md)
 - [Contradictions in the manual](contradictions-in-the-manual.md)

@@ -69,6 +69,37 @@ Suspicions that models testing the system had no time for. None has a script or 
 ## Tests
 - `Voter.close` and `Chore.close` interrupt their threads but don't wait for them, so a last write could meet the deletion of a test's folder. Several tests of consensus assume that the leader stays. Neither failed in about 18,000 runs of single tests.
 
+## After the first fixes of 0.7.0
+
+Some were read before later fixes, and may be gone.
+
+**Backups and restores**
+- After a mistaken `rm`, a feed makes the document again. `restore --document` then replaces its acknowledged appends, whose IDs still get 201. After `rm --version` of the only version, a feed starts again with no retention.
+- A cluster on a restored catalog knows the live one's uploads, so its `--keep` counts the live one's backups as its own.
+- *Seen:* a name that is given up before any of it is staged, and stored anew, gets version 1 again.
+- A restore's documents may go on appearing for 30 s after its command is killed. A takeover after the last one may say `CLUSTER_NOT_EMPTY` if one has had an append.
+- Switching a restore to another `--backup` frees its names for a moment.
+- Files that no index names are never deleted, not even by `--keep 1` after a purge.
+- No load of the checker breaks off a whole restore.
+
+**Purges and nodes**
+- Each of a purge's rounds takes every worker's whole inventory, and there may be a round for each append.
+- A purge also frees what was kept for catalog backups that were taken after it began.
+- `RewrittenChunks` has one `Spill` for all rounds. An interrupt in a write would close it for the later ones.
+- `HeapStrikes` names a request by user, method, path and key. Two innocent ones without a key could earn the final `COORDINATOR_OUT_OF_MEMORY`.
+- *Seen:* beside 30 appenders and purges, the catalog's log grew by 400 entries a second for 15 requests.
+- *Seen:* 30 revocations cut ten writers' appends from 450 to 88 in 22 s, on two cores. Each may halve a batch again and again.
+- An update gives way at each transfer, so beside steady queries it may outlast its turn sooner than in 0.6.0.
+
+**Values and tables**
+- An update's check of names can take a name from another document inside a recursive function.
+- Racing first appends of CSV skip the check of names that differ in case. An interrupted one may get `SOURCE_CHANGED` after a rival.
+- *Seen:* `--no-header` refuses semicolons beside a time such as `10:00:00,123`, and names `--delimiter`.
+- *Seen:* `[x = 'N/A' or json-type(x) = 'null']` and `sum(/json/*/(n otherwise */n))` were right, and are refused. `l/_ = 'N/A'` isn't refused once any other list has a string.
+- *Seen:* `edit-distance('abc', $q)` is empty if `$q` is `''`, and 3 for the literal.
+- *Seen:* a user's projection fails with `TOO_MANY_ITEMS` if a few rows have lists of 9,000 items.
+- *Seen:* Java sends `(double) 0.1f` as 0.10000000149011612 in silence, and refuses `Duration` and `LocalTime`. Its `rows` drops the query's hints.
+
 ## Not covered
 - Under faults: Parquet; read-ahead with a full or hung disk, or short of memory; forwarded rows at their default thresholds, which take more workers than a test has.
 Real power cuts; a power cut in a snapshot's transfer; expiry at the default lengths; the systemd unit; the alerts in Prometheus; hang-ups over TLS; pandas 3; several machines.
